@@ -30,8 +30,9 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
+- [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
 - [A restore recreated deleted tokens of a blocked token's account](bug-block-recreated-sibling-tokens.md)
-- [The memory budgets ignore the limit of the process](bug-budgets-ignore-memory-limit.md)
+- [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
 - [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
@@ -40,16 +41,24 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A committed rotation exited with the code of a rejection](bug-committed-write-exits-as-rejected.md)
 - [Compactions filled all three disks](bug-compactions-fill-all-disks.md)
 - [A concurrent bootstrap crashed a node](bug-concurrent-bootstrap-panicked.md)
+- [A configured retention hid an extension from a refilled copy](bug-configured-retention-hid-an-extension.md)
 - [Idle connections made a store exit under a low limit on open files](bug-connections-exhaust-open-files.md)
+- [Moves and snapshots could fill a store's disk](bug-copies-filled-a-disk.md)
+- [A copy that was put back from a backup lacked later holds](bug-copy-from-a-backup-lacked-holds.md)
+- [A copy had a lost revocation after its one report](bug-copy-had-a-revocation-after-its-report.md)
+- [A store in a crash loop was never replaced](bug-crash-loop-was-never-replaced.md)
+- [A damaged object in a bucket was never reported or repaired](bug-damaged-bucket-object.md)
 - [A flipped bit in metadata-applied stopped the intact replicas](bug-damaged-metadata-applied.md)
 - [An import that had waited in a frozen gateway took effect](bug-delayed-import-takes-effect.md)
 - [Deleted accounts freed no index memory](bug-deleted-accounts-kept-index-memory.md)
 - [One deleted imported token rejected a whole batch of rotations](bug-deleted-import-rejects-a-batch-of-rotations.md)
 - [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
+- [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
-- [A drain ends early after a restart](bug-drain-ends-early-after-a-restart.md)
+- [A drain ended early after a restart](bug-drain-ends-early-after-a-restart.md)
 - [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
+- [Two processes of one store superseded each other](bug-duplicate-processes-supersede-each-other.md)
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
@@ -61,35 +70,48 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Three fixes each broke a kind of repeat](bug-fixes-broke-three-kinds-of-repeat.md)
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
+- [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
 - [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
+- [`--expected-revision 010` meant revision 8](bug-integer-flags-were-octal.md)
 - [An invalid TLS file blocked new entries of the deny list](bug-invalid-tls-file-blocks-deny-list.md)
 - [JSON bodies without a credential stopped the cluster](bug-json-decoded-before-authentication.md)
 - [A JSON decoding error repeated a pasted token](bug-json-error-repeats-token.md)
 - [An enable during a restore revived a disabled admin account](bug-kept-enable-revived-admin-account.md)
 - [A kept enable made a recreated token valid](bug-kept-enable-with-recreated-token.md)
+- [A kept token regained a withdrawn scope](bug-kept-token-regained-a-scope.md)
 - [A key rotation as root locked the vault node out of its keyring](bug-key-rotation-changed-the-owner.md)
-- [Evidence of a later history stops nobody](bug-later-history-is-ignored.md)
+- [A manifest upload that completed after a restart stopped a shard](bug-late-manifest-stopped-archiving.md)
+- [Evidence of a later history stopped nobody](bug-later-history-is-ignored.md)
 - [The revocation of a leaked secret left it valid](bug-leaked-secret-stays-valid.md)
-- [An answer from a lease depends on clocks](bug-leases-depend-on-clocks.md)
+- [An answer from a lease depended on clocks](bug-leases-depend-on-clocks.md)
 - [A store's failure ended a plan or approval](bug-live-rows-not-resumed.md)
 - [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
+- [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
+- [A native token that was revoked by its SHA-256 stayed valid](bug-native-token-revoked-by-digest.md)
 - [An OAuth revocation of a saved token succeeded without effect](bug-oauth-revocation-without-effect.md)
 - [Old addresses after a replacement or a change of address](bug-old-addresses-after-replacement.md)
 - [An older disk resumed with a voter that had joined later](bug-older-disk-with-new-voter.md)
+- [An older abandoned replica ended a quarantine](bug-older-replica-ended-a-quarantine.md)
 - [One credential can take what all callers share](bug-one-credential-takes-shared-limits.md)
 - [One gateway's rejection of a certificate stopped its zone](bug-one-gateway-rejects-the-certificate.md)
+- [One store could plant rows through the image after a gap](bug-one-store-planted-rows.md)
 - [One writer could cost every prefix its history](bug-one-writer-filled-the-vault.md)
 - [One store with a wrong clock made every gateway refuse valid tokens](bug-one-wrong-clock-refuses-checks.md)
 - [Only the command line required every copy's revocations](bug-only-cli-required-every-copy.md)
+- [An opaque request target bypassed Traefik's admin route](bug-opaque-target-bypassed-the-admin-scope.md)
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
+- [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
+- [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
+- [The plan of a refilling copy omitted a principal's earlier writes](bug-plan-omitted-earlier-writes.md)
 - [A power loss after two drains left a shard without a leader](bug-power-loss-after-drains.md)
 - [A prefix revocation spared tokens from before its commit time](bug-prefix-revocation-spares-earlier-tokens.md)
+- [33 unreleased prefix revocations blocked every check of a shard](bug-prefix-revocations-blocked-every-check.md)
 - [A revoker of one prefix could block any import](bug-prefix-revoker-blocks-imports.md)
 - [A prepared node widened its listeners](bug-prepared-node-widened-listeners.md)
 - [Checks stopped with the leader while a replica moved](bug-probes-follow-the-placement.md)
@@ -97,13 +119,17 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A quarantine let new tokens of older accounts pass](bug-quarantine-let-new-tokens-pass.md)
 - [Rate and disk limits depended on one leader's memory](bug-rate-limits-depended-on-one-leader.md)
 - [Repeated reboots made an intact disk count as older](bug-reboots-make-disk-older.md)
+- [A rebuild that met an unreadable segment forgot request IDs](bug-rebuild-forgot-request-ids.md)
 - [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
+- [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
+- [An empty copy archived no new write until it had every epoch](bug-refill-took-the-newest-epoch-last.md)
 - [A refilled or divided copy forgot holds and extended retention](bug-refilled-copy-lost-its-policy.md)
 - [Reflection without a credential stopped the cluster](bug-reflection-without-a-credential.md)
 - [A refused import bound its secret for good](bug-refused-import-binds-its-secret.md)
 - [The refused repeat of a committed write was reported as rejected](bug-refused-repeat-reported-as-rejected.md)
 - [A repeated reissue ignored a corrected `--max-ttl`](bug-reissue-ignores-a-corrected-max-ttl.md)
+- [A reissue undid other later writes, and missed a restored account](bug-reissue-missed-other-later-writes.md)
 - [A reissue restored the thief's changes](bug-reissue-restores-the-suspects-changes.md)
 - [A reissue undid later disables and deletes](bug-reissue-undoes-later-writes.md)
 - [An import that was reported as rejected committed later](bug-rejected-import-commits-later.md)
@@ -113,20 +139,35 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A replica that was removed with a higher term never rejoined](bug-removed-replica-term.md)
 - [The repeat of a partly refused batch changed its order, or replayed the refusal](bug-repeat-of-a-partly-refused-batch.md)
 - [A repeat applied twice after the admin token was renewed](bug-repeat-with-a-renewed-admin-token.md)
+- [A repeated image lost its rows during a verification](bug-repeated-image-hid-its-rows.md)
 - [A repeated issuance escaped the revocation of its account's tokens](bug-repeated-issuance-escaped-revocation.md)
+- [A replaced machine sent nothing to its replacement](bug-replaced-machine-missed-its-replacement.md)
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
+- [One restore did not recreate a revoked token's record](bug-restore-lacked-a-revoked-token.md)
 - [A refused restore blamed the vault's copies for the stores' release](bug-restore-refusal-blamed-the-copies.md)
 - [A restore removed a token that was imported after its fence](bug-restore-removed-later-import.md)
+- [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
+- [A client's repeats used up its revocation limit](bug-retries-used-up-the-revocation-limit.md)
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
+- [`vault revocations` accepted a name that no principal can have](bug-revocation-list-accepted-any-principal.md)
 - [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
+- [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
+- [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
+- [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
 - [A second acceptance skipped the revocations that the first recovery lost](bug-second-acceptance-skipped-revocations.md)
+- [The tokens of a restored and deleted account were swept early](bug-second-deletion-swept-early.md)
+- [A secret's second import escaped its lost revocation](bug-second-import-escaped-a-lost-revocation.md)
+- [A repeated revocation of a secret returned another commit time](bug-secret-revocation-had-two-commit-times.md)
 - [A trusted seed gave up on absent voters after 3 s](bug-seed-gave-up-on-absent-voters.md)
+- [A series of principals could fill the vault](bug-series-of-principals-filled-the-vault.md)
+- [A shard without a survivor blocked the recovery of the others](bug-shard-without-survivor-blocked-others.md)
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
+- [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
 - [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
 - [Writes to a stalled shard blocked those to the others](bug-stalled-shard-keeps-cpu-shares.md)
 - [A snapshot with a stalled disk never ended](bug-stalled-snapshots.md)
@@ -143,13 +184,17 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Trusting a disk missed the evidence of a copy with a gap](bug-trust-missed-vault-evidence.md)
 - [Trusting too few disks reported success](bug-trust-reported-false-success.md)
 - [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
-- [Two wrong clocks outvote a correct one](bug-two-wrong-clocks.md)
+- [Manifests of two chains in one directory passed for one chain](bug-two-chains-in-one-directory.md)
+- [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
 - [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)
+- [An unreadable approval stopped a vault node's start](bug-unreadable-approval-stopped-the-vault.md)
 - [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
 - [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
+- [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
+- [A wrong image without earlier history was never detected](bug-wrong-image-without-earlier-history.md)
