@@ -21,3 +21,5 @@ The same load with `--failover --fault kill-zone --duration 20s`, and with `--re
 | Longest write, ms | 252, 254, 251 | 254, 254, 254 |
 | Restore, s | 6.73, 6.81, 6.39 | 6.35, 6.03, 6.37 |
 | Check p99 during it, ms | 34, 19, 33 | 60, 12, 12 |
+
+Both tables have leases on. [Turning them off](bug-leases-depend-on-clocks.md) is the one large cost, and its entry has the runs.
