@@ -9,7 +9,7 @@
 | Option | Verdict |
 |---|---|
 | Every check reads the tombstone | Not built. Each check would need two shards. |
-| A tombstone on every shard | Not built. It multiplies permanent rows by the number of shards, and adds a look-up to each check. |
+| A tombstone on every shard, which checks read | Not built. It adds a look-up to each check, and multiplies the gateways' memory for tombstones by the number of shards. |
 | Hash the index by the digest alone | Not built. A caller chooses IDs, so it could put any number into one probe run. |
 | Scan the stores' markers | Not built. It would find deleted tokens too, but reads gigabytes for each call. |
 | **Scan the gateway's index** | Chosen |
@@ -17,16 +17,33 @@
 **Fix.** After the tombstone, the gateway waits until its index of each shard is current, searches them all, and revokes every ID with that digest. The index has no digests, only `digest + expiry × multiplier`, but a
 multiplication by the inverse makes a match a difference below 2³². Concurrent requests share a pass, and the passes take at most half a core. If a shard cannot be searched, the result is `UNAVAILABLE`.
 
-An independent model-run test of this fix imported a native token's digest first, which gave it an alias. The shard of the alias's account is now searched too. Searching all would make every revocation of an imported token depend on them.
-
-A deleted token is in no index, so a restore reads the tombstones from after its target time, and recreates no native token that has one. At first it read all, and an independent model-run test
-showed that one of an earlier release then kept a valid token from being restored. Its plan still counts that token.
-
 OAuth and `token revoke -` have seen the secret, and know that it is not native. They send its digest ID, which needs no search.
 
-**Not covered.** A native token that is issued after the call, or recreated by a restore that was already open, is valid. So is one whose digest was imported on an account of another shard. Refusing it would make every issuance and restore step depend on a second shard.
-`TestRevocationByDigestCoversANativeTokenThatAppearsLater` is marked as expected to fail. A tombstone of an earlier release revokes no live token, since [any revoker could write one](bug-tombstone-revokes-native-token.md); repeat that revocation.
+A tombstone of an earlier release revokes no live token, since [any revoker could write one](bug-tombstone-revokes-native-token.md); repeat that revocation.
 
 **Tests.** `TestRevocationByTheDigestOfANativeTokenTakesEffectOrFails`, `TestRevocationByDigestIsUnknownUntilEveryShardIsSearched` and `TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest`, on processes. All failed before the fix.
 
 **Cost.** Revoking a digest without an alias needs every shard to succeed, and one with an alias a round trip and a pass over one shard. With 30 million tokens a pass took 244 ms for one digest and 320 ms for 10,000 (`BenchmarkDigestSearch`, at a load average of 175 on 32 cores).
+
+## Tokens that the search cannot find
+
+**Found by** independent model-run tests of the vault and of the writes.
+
+**Symptom.** The token was valid if it was issued after the call, if it was deleted and a restore recreated it, or if its digest had been imported on an account of another shard.
+
+**Failed attempt.** The vault read every shard's tombstones before a restore, and omitted the steps of their tokens. A vault that was not upgraded yet, or a job that was already open, still recreated the token.
+A tombstone of an earlier release, which had revoked nothing, kept a valid token from being restored, and the report did not count it. That code is removed.
+
+**Fix.** One rule in the stores: a shard that has the revocation of a digest's *wildcard ID* creates no native token with that digest, whether by an issuance, a rotation, a restore or a lost rotation. The gateway revokes that ID on every shard
+*before* it searches, so each token is either found or never created. It is an ordinary revocation row, so the vault and a recovery keep it like any other. Checks do not read it, and the index omits it. No earlier release wrote one, so old tombstones stay without effect.
+It is written only once every node is upgraded, and only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped; its plan still counts it as recreated.
+
+A digest with an alias is now searched on every shard too, but with a proof of freshness only on that of the alias's account.
+
+**Still open.** A digest with an alias gets no wildcard, so a native token that was imported against the documented format, and that appears only after the revocation, is valid. The gateway cannot tell it from any other imported secret.
+A wildcard for each would make every revocation of an imported token need every shard, and would let a revoker of one prefix block tokens under others. `TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater` is marked as expected to fail.
+
+**Tests.** `TestRevocationByDigestCoversANativeTokenThatAppearsLater`, `TestOpenRestoreRecreatesNoNativeTokenThatIsRevokedByDigest` and `TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard`, on processes. All failed before the fix,
+the second only by its report: the vault's filter missed a tombstone only if that arrived after it had read them.
+
+**Cost.** One more point read for each issuance and each recreated token. Revoking a digest without an alias takes one more commit, and keeps one row on every shard. With an alias it takes a pass over the whole index instead of one shard's.

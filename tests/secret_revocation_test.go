@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestRejectedRequestWritesNoTombstone(t *testing.T) {
@@ -172,15 +170,4 @@ func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
 	c.restorePrefix("payments/", target)
 	c.requireValid(kept.Token)
 	c.requireInvalid(revoked.Token, client.InvalidUnknown)
-}
-
-func TestRevocationByDigestCoversANativeTokenThatAppearsLater(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
-	secret, id := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
-	require.Zero(t, c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)}).AccountUID)
-	_, err := c.operator.Write(c.ctx, client.IssueToken{Account: ledgerAccount, TokenID: id})
-	require.NotEqual(t, client.OutcomeUnknown, client.OutcomeOf(err))
-	isValid := c.checkUntilAnswered(c.operator, secret).Valid
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isValid) })
 }

@@ -156,10 +156,13 @@ func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
 func (c *writeCall) revokeIDs(ids ...token.ID) ([]*tessalyv1.WriteResult, error) {
 	operations, prepared := make([]*tessalyv1.Operation, len(ids)), make([]registry.Prepared, len(ids))
 	for position, id := range ids {
-		revocation := &tessalyv1.RevokeTokenRequest{TokenId: id.String()}
-		operations[position], prepared[position].Slot = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: revocation}}, id.Slot()
+		operations[position], prepared[position].Slot = buildIDRevocation(id), id.Slot()
 	}
 	return c.sendIdempotent(c.ctx, operations, prepared)
+}
+
+func buildIDRevocation(id token.ID) *tessalyv1.Operation {
+	return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: id.String()}}}
 }
 
 // reportSecrets accounts for what has happened ahead of the request. It reports no commit that the request's own row lacks,

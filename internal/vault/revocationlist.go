@@ -207,7 +207,8 @@ func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
 
 func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history.Version) error {
 	key, err := logentry.ParseKey(revocation.Key)
-	if err != nil {
+	// The list has the tombstone of a wildcard ID's secret.
+	if err != nil || key.TokenID.IsWildcardID() {
 		return err
 	}
 	marker, err := l.shard.FindMarker(ctx, key.TokenID)

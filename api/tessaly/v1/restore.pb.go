@@ -164,7 +164,7 @@ type RestoreReport struct {
 	TokensRecreated   uint64                 `protobuf:"varint,4,opt,name=tokens_recreated,json=tokensRecreated,proto3" json:"tokens_recreated,omitempty"`
 	TokensReverted    uint64                 `protobuf:"varint,5,opt,name=tokens_reverted,json=tokensReverted,proto3" json:"tokens_reverted,omitempty"`
 	TokensRemoved     uint64                 `protobuf:"varint,6,opt,name=tokens_removed,json=tokensRemoved,proto3" json:"tokens_removed,omitempty"`
-	// Tokens that were not recreated because the expiry watermark has passed them, or because the live
+	// Tokens that were not recreated because the expiry watermark has passed them, their SHA-256 is revoked, or the live
 	// cluster has no record of their issuance.
 	TokensSkipped uint64 `protobuf:"varint,7,opt,name=tokens_skipped,json=tokensSkipped,proto3" json:"tokens_skipped,omitempty"`
 	// The size of the keys and values that were written, with documents in their stored form.

@@ -257,7 +257,7 @@ func TestCostDoesNotDependOnTheAccountsTokenCount(t *testing.T) {
 	}
 	f.GetCount = 0
 	f.write(operations...)
-	require.Equal(t, len(operations)+5, f.GetCount, "one marker for each token, plus the fences, the recovery, the prefix lengths, the account and its revocation")
+	require.Equal(t, 2*len(operations)+5, f.GetCount, "the marker and the wildcard revocation of each token, plus the fences, the recovery, the prefix lengths, the account and its revocation")
 	require.Len(t, f.submit(admin, "", deleteAccount("a")).Mutations, 2)
 }
 

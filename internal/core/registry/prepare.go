@@ -109,6 +109,9 @@ func PrepareOperation(operation *tessalyv1.Operation, now time.Time) (Prepared, 
 		return routeByTokenID(operation.GetDeleteToken().GetTokenId())
 	case operation.GetRevokeToken() != nil:
 		id, err := SelectTokenID(operation.GetRevokeToken().GetTokenId(), operation.GetRevokeToken().GetImportedSha256())
+		if err == nil && id.IsWildcardID() {
+			err = newArgumentError("token_id=%s is reserved, expected the ID of a token", id)
+		}
 		return Prepared{Slot: id.Slot()}, err
 	case operation.GetRevokeAccountTokens() != nil:
 		return routeByName(operation.GetRevokeAccountTokens().GetAccount())

@@ -21,8 +21,8 @@ const (
 )
 
 // stepApplier merges one batch into the live rows. It writes only account, token and document rows, the
-// schedule of the sweep, and the job. It never reads or writes a revocation: restored rows keep their
-// creation sequence, so the validity rule applies every revocation to them, whenever it was committed.
+// schedule of the sweep, and the job. It writes no revocation, and reads only those of digests: restored rows keep their
+// creation sequence, so the validity rule applies every other to them, whenever it was committed.
 type stepApplier struct {
 	*restorer
 	job       *logentry.RestoreJobRow
@@ -296,11 +296,11 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 		return
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
-	if !a.isIssuedTo(record.id, record.uid) {
+	target := action.GetRow()
+	if !a.isIssuedTo(record.id, record.uid) || !target.GetImported() && a.isDigestRevoked(record.id) {
 		a.report.TokensSkipped++
 		return
 	}
-	target := action.GetRow()
 	a.putRow(key, &logentry.TokenRow{
 		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),
 		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(),

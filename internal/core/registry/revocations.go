@@ -30,6 +30,11 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	if err := cmp.Or(e.access.RequireAny(PermissionRevoke), e.checkNotImported(id)); err != nil {
 		return effect{}, err
 	}
+	if id.IsWildcardID() && e.access.AllowsAll(PermissionRevoke) {
+		// The quota was charged for the secret's tombstone, which precedes this.
+		e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))
+		return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
+	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
 		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(name)); err != nil {
@@ -60,6 +65,12 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	// The sequence of an ID's revocation decides nothing, so a repeat overwrites it instead of reading.
 	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), row)
 	return committed, nil
+}
+
+// isDigestRevoked reports whether the shard may no longer create a native token with the ID, by any kind of write. The gateway that
+// revokes a wildcard ID then revokes the existing tokens by their IDs. See journal/bug-native-token-revoked-by-digest.md.
+func (t *transaction) isDigestRevoked(id token.ID) bool {
+	return t.isIDRevoked(id.Digest().BuildWildcardID())
 }
 
 // listRevokerPrefixes returns logentry.RevocationRow.revoker_prefixes for the principal's revocation of an ID, whose marker may be nil.

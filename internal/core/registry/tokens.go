@@ -91,7 +91,7 @@ func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
 		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, id.Expiry().Time().Format(time.RFC3339))
 	}
 	switch marker := e.getMarker(id); {
-	case marker == nil:
+	case marker == nil && !e.isDigestRevoked(id):
 		return id, nil
 	case marker.GetAccount() == "":
 		return id, newPreconditionError("%s=%s was revoked before it was issued", field, idText)

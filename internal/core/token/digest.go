@@ -114,6 +114,14 @@ func (d Digest) Slot() Slot { return Slot(binary.BigEndian.Uint16(d[:])) }
 // and its revocation is the secret's tombstone.
 func (d Digest) ID() ID { return d.BuildID(d.Slot(), digestIDExpiry) }
 
+// BuildWildcardID returns the ID that stands for every native ID with the digest. Every shard holds its revocation.
+func (d Digest) BuildWildcardID() ID { return d.BuildID(^d.Slot(), digestIDExpiry) }
+
+// IsWildcardID reports whether the ID is the result of Digest.BuildWildcardID.
+func (id ID) IsWildcardID() bool {
+	return id.Expiry() == digestIDExpiry && id.Slot() == ^id.Digest().Slot()
+}
+
 // Digest returns the digest of the token's secret.
 func (id ID) Digest() Digest { return Digest(id[digestOffset:]) }
 

@@ -161,7 +161,7 @@ func (x *Index) Apply(change *Change) {
 	case logentry.KindTokenRevocation:
 		if change.isDelete {
 			x.tokens.clearFlag(change.key.TokenID, flagRevoked)
-		} else {
+		} else if !change.key.TokenID.IsWildcardID() {
 			x.applyTombstone(change.key.TokenID)
 			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked)
 			x.releaseProfile(&entry.profile)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -123,6 +122,5 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	}
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),
 		"cursor_account", job.GetCursorAccount(), "uses_live_rows", c.usesLiveRows)
-	readTombstones := sync.OnceValues(func() (tombstoneList, error) { return r.readTombstones(ctx) })
-	return (&transfer{comparison: c, find: find, jobID: job.GetJobId(), readTombstones: readTombstones}).run(ctx, job.GetCursorAccount())
+	return (&transfer{comparison: c, find: find, jobID: job.GetJobId()}).run(ctx, job.GetCursorAccount())
 }

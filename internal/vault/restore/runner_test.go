@@ -88,7 +88,7 @@ func (l *mockJobLeader) CancelRestoreJob(_ context.Context, request *nodepb.Canc
 }
 
 func (l *mockJobLeader) newRunner(shard *history.Shard) *runner {
-	options := Options{Archive: new(history.Archive), FindLeader: func(uint32) (Leader, bool) { return Leader{Client: l}, true }, CopyCount: 1}
+	options := Options{FindLeader: func(uint32) (Leader, bool) { return Leader{Client: l}, true }, CopyCount: 1}
 	return &runner{
 		manager: &Manager{options: options, transferSlots: semaphore.NewWeighted(1)}, shard: shard, logger: slog.New(slog.DiscardHandler),
 		approval: &vaultv1.RestoreApproval{JobId: "job", Specification: l.job.GetSpecification(), FenceSequences: []uint64{l.job.GetFenceSequence(), 1}},

@@ -154,7 +154,7 @@ func newTestTransfer(t *testing.T, shard *history.Shard, target time.Time, leade
 	if usesLiveRows {
 		c.scan = (&liveComparer{shard: shard, find: leader.findLeader, targetSequence: c.targetSequence}).scanChanges
 	}
-	return &transfer{comparison: c, find: leader.findLeader, jobID: "job", readTombstones: func() (tombstoneList, error) { return nil, nil }}
+	return &transfer{comparison: c, find: leader.findLeader, jobID: "job"}
 }
 
 func encodeSteps(t *testing.T, steps []*nodepb.RestoreStep) (encoded []string) {

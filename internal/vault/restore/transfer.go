@@ -34,8 +34,6 @@ type transfer struct {
 	find  FindLeaderFunc
 	jobID string
 	pacer pacer
-	// readTombstones reads them only once.
-	readTombstones func() (tombstoneList, error)
 }
 
 // run sends the lost revocations, and then the steps of the accounts from start on. It does not finish the job.
@@ -63,9 +61,6 @@ func (t *transfer) scanBatches(ctx context.Context, start string, output chan<- 
 	var batch []step
 	size := 0
 	addStep := func(s step) (err error) {
-		if isRevoked, err := t.isRevokedByDigest(s); isRevoked || err != nil {
-			return err
-		}
 		if batch, size = append(batch, s), size+s.getSize(); len(batch) == registry.MaxRestoreBatchSteps || size >= maxBatchSize {
 			err = send(ctx, output, batch)
 			batch, size = make([]step, 0, len(batch)), 0
