@@ -9,7 +9,9 @@ a backup cannot be told from a node that was down. That time stays in the manife
 
 Taking the other copies' policy at every start would have ended the meaning of `--copy`.
 
-**Tests.** `TestCopyFromABackupTakesTheLaterPolicy`, `TestRestartTakesNoHoldThatAnotherCopyGotWhileThisOneRan`.
+An independent model-run test then showed that a hold from before the upgrade, which has no time, never reached a backup of that version. The first new manifest now dates such a policy by the last old one.
+
+**Tests.** `TestPolicyOfAnEarlierReleaseIsDatedByItsLastManifest`, `TestCopyFromABackupTakesTheLaterPolicy`, `TestRestartTakesNoHoldThatAnotherCopyGotWhileThisOneRan`.
 
 **Cost.** After every start, expiry waits for one copy that has itself asked, or for all. A policy that `--copy` gives to one copy reaches those that are down. The comparison assumes that the
 vault's clocks agree better than the time between the backup and the hold.

@@ -62,6 +62,10 @@ func (c *manifestChain) commit(ctx context.Context, descriptor *vaultpb.Segment,
 		return err
 	}
 	state := proto.CloneOf(c.newest.GetState())
+	// An earlier release did not date its holds and extensions. They precede the last manifest that it wrote.
+	if state.GetPolicyChangeTime() == 0 && (len(state.GetLegalHolds()) > 0 || state.GetRetention() > int64(retention.Minimum)) {
+		state.PolicyChangeTime = c.newest.GetCreateTime()
+	}
 	if err := update(state); err != nil {
 		return err
 	}

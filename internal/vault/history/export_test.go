@@ -22,6 +22,14 @@ func (s *Shard) DropClockMismatches(ctx context.Context) error {
 	})
 }
 
+// DropPolicyChangeTime signs the state as a version without that field would have.
+func (s *Shard) DropPolicyChangeTime(ctx context.Context) error {
+	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.PolicyChangeTime = 0
+		return nil
+	})
+}
+
 // CompactIndex moves the whole index to its last level, and returns the size of its files before and after.
 func (a *Archive) CompactIndex(ctx context.Context) (flushedBytes, compactedBytes int64, err error) {
 	database := a.index.database
