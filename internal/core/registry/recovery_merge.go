@@ -47,7 +47,7 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 			continue
 		}
 		// An earlier release may have started the epoch below the sequences of an abandoned one.
-		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) {
+		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) && !r.isDeletedIssuance(revocation) {
 			row.Trusted = false
 		}
 	}
@@ -62,6 +62,12 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		r.putRow(logentry.SingletonKey(logentry.KindRecovery), row)
 	}
 	return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsNoEntry: len(r.mutations) == 0}, row, r.err
+}
+
+// isDeletedIssuance reports whether a row of SendRevokedIssuances names a token that the shard has issued and deleted. Its ID is
+// revoked only because its created sequence is unknown, which is no evidence of a lost write.
+func (r *restorer) isDeletedIssuance(row lostRevocation) bool {
+	return row.key.Kind == logentry.KindTokenMarker && r.getMarker(row.key.TokenID).GetAccount() != "" && r.getTokenRecord(row.key.TokenID) == nil
 }
 
 // requireNoneMissing fails if a copy that has been heard has a further revocation, as it does if an older copy of its disk

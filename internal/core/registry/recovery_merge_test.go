@@ -171,6 +171,29 @@ func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T
 	}
 }
 
+// The trusted log has every write, but its store had not learned that the last ones were committed.
+func TestIssuanceOfADeletedTokenDoesNotProlongATrustedQuarantine(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		end := &logentry.HistoryEnd{Epoch: 1, LastTerm: 2, LastIndex: 9, CommittedSequence: f.Sequence}
+		idText := f.generateID("a", time.Hour)
+		if isLost {
+			f.write(createAccount("b"))
+		} else {
+			f.write(issueToken("a", idText))
+			f.write(deleteToken(idText))
+		}
+		f.startEpoch(&logentry.RecoveryRow{Trusted: true, UnconfirmedVoters: []uint64{3}, SourceEnd: end})
+		id, err := registry.ParseTokenID("token_id", idText)
+		require.NoError(t, err)
+		issuance := buildRevocation(t, logentry.IDKey(logentry.KindTokenMarker, id), end.GetCommittedSequence()+1)
+		f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Complete: true, Revocations: []*logentry.Row{issuance}})
+		row := f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Complete: true, StoreId: 3, ReplicaEnd: end})
+		require.Equal(t, isLost, row.GetAcceptedBy() == "")
+	}
+}
+
 // The store sends its newest replica first.
 func TestReplicaOfALostEpochKeepsAnOlderOneFromEndingTheQuarantine(t *testing.T) {
 	f := newFixture(t)
