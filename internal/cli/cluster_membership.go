@@ -89,19 +89,39 @@ command is interrupted. It is refused if fewer than three zones would keep a sto
 }
 
 func waitUntilDrained(ctx context.Context, app *application, name string) error {
-	err := app.pollClusterStatus(ctx, func(status *tessalyv1.ClusterStatus) string {
-		if count := countRemainingGroups(status, name); count > 0 {
-			return fmt.Sprintf("node %s: %d groups remain", name, count)
-		}
-		if findNodeStatus(status, name).GetMayKeepUnarchivedEntries() {
-			return fmt.Sprintf("node %s is unreachable, and may have the only entries that the vault has not archived", name)
-		}
-		return ""
-	})
+	err := app.pollClusterStatus(ctx, func(status *tessalyv1.ClusterStatus) string { return describeRemainingDrain(status, name) })
 	if err != nil {
 		return fmt.Errorf("the drain of node %q continues: %w", name, err)
 	}
 	return nil
+}
+
+// describeRemainingDrain returns an empty text once the node is drained.
+func describeRemainingDrain(status *tessalyv1.ClusterStatus, name string) string {
+	switch count := countRemainingGroups(status, name); {
+	case count > 0 && lacksDrainTarget(status, name):
+		return fmt.Sprintf("node %s: %d groups remain; waiting for a healthy store with space for a replica above store.minimum_free_space", name, count)
+	case count > 0:
+		return fmt.Sprintf("node %s: %d groups remain", name, count)
+	case findNodeStatus(status, name).GetMayKeepUnarchivedEntries():
+		return fmt.Sprintf("node %s is unreachable, and may have the only entries that the vault has not archived", name)
+	default:
+		return ""
+	}
+}
+
+// lacksDrainTarget reports whether a group with a leader is still placed on the node, although no replica is moving.
+func lacksDrainTarget(status *tessalyv1.ClusterStatus, name string) (isPlaced bool) {
+	for _, group := range append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...) {
+		if group.GetLeader() == "" {
+			continue
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(group.Placement)), slices.Sorted(slices.Values(group.Voters))) {
+			return false
+		}
+		isPlaced = isPlaced || slices.Contains(group.Placement, name)
+	}
+	return isPlaced
 }
 
 // countRemainingGroups counts the groups that may still include the node, or of which it still keeps a

@@ -31,6 +31,17 @@ func (c *repeatingCluster) RemoveNode(context.Context, *tessalyv1.RemoveNodeRequ
 	return nil, apierror.New(client.ReasonNotFound, "not a member")
 }
 
+func TestDrainReportsThatItWaitsForATarget(t *testing.T) {
+	source, target := []string{"a1", "b1", "c1"}, []string{"a2", "b1", "c1"}
+	shard := &tessalyv1.GroupStatus{Leader: "b1", Placement: source, Voters: source}
+	status := &tessalyv1.ClusterStatus{Metadata: &tessalyv1.GroupStatus{Leader: "b1", Placement: target, Voters: target}, Shards: []*tessalyv1.GroupStatus{shard}}
+	require.Contains(t, describeRemainingDrain(status, "a1"), "store.minimum_free_space")
+	shard.Placement = target
+	require.Equal(t, "node a1: 1 groups remain", describeRemainingDrain(status, "a1"))
+	shard.Voters = target
+	require.Empty(t, describeRemainingDrain(status, "a1"))
+}
+
 func TestRemovalSucceedsIfAnUnansweredAttemptCommitted(t *testing.T) {
 	cluster := &repeatingCluster{status: &tessalyv1.ClusterStatus{TopologyVersion: 4, Nodes: []*tessalyv1.NodeStatus{{Name: "a2"}}}}
 	response, err := removeMember(t.Context(), cluster, "a2")
