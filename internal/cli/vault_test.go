@@ -165,6 +165,24 @@ func TestVaultCertificateIssueKeepsExistingKeys(t *testing.T) {
 	f.run(exitSuccess, "key export %s", newFile+".json")
 }
 
+func TestVaultVerifyFailsForACopyWithoutHistory(t *testing.T) {
+	f := newVaultFixture(t)
+	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	require.NoError(t, err)
+	node.Stores = map[string]string{"a": fmt.Sprintf("127.0.0.1:%d", loopbacktest.ReservePorts(t, 1))}
+	require.NoError(t, config.Write(f.directory.NodeConfigFile("vault-a"), node))
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() { f.execute(t.Context(), "serve") })
+	var exitCode int
+	require.Eventually(t, func() bool {
+		var stdout string
+		exitCode, stdout = f.execute(t.Context(), "verify --json")
+		return exitCode == exitSuccess || strings.Contains(stdout, "has no history")
+	}, time.Minute, 20*time.Millisecond)
+	require.Equal(t, exitFailure, exitCode)
+}
+
 func TestVaultVerifyAndKeyCommands(t *testing.T) {
 	f := newVaultFixture(t)
 	f.serve()()

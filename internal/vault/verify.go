@@ -28,6 +28,9 @@ func (v *vaultService) Verify(ctx context.Context, request *vaultv1.VerifyReques
 		}
 		total.Shards = append(total.Shards, result.value.GetShards()...)
 	}
+	if len(total.GetShards()) == 0 {
+		return nil, status.Errorf(codes.FailedPrecondition, "copy=%s has no history to verify", v.server.config.GetSelf().Zone)
+	}
 	slices.SortFunc(total.GetShards(), func(left, right *vaultv1.ShardVerification) int { return int(left.GetShard()) - int(right.GetShard()) })
 	return total, nil
 }
