@@ -170,6 +170,7 @@ func TestUsageErrors(t *testing.T) {
 		"account get a --endpoint nothing":                      "expected host:port",
 		"account get a --config absent":                         "absent",
 		"token issue a --ttl -1s":                               "--ttl=-1s",
+		"token issue a --ttl 1ms":                               "expected at least 1s",
 		"token issue a --ttl 0d":                                "--ttl=0",
 		"token issue a --ttl 2w":                                "units d, h",
 		"token issue a --scope x,y":                             "repeat the flag",

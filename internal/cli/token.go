@@ -33,8 +33,8 @@ Its ID (tid1_...) is public. Wherever a TOKEN_ID is expected, - reads a token or
 func registerTTL(command *cobra.Command, ttl *time.Duration, defaultTTL time.Duration, usage string) {
 	command.Flags().DurationVar(ttl, "ttl", defaultTTL, usage)
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if *ttl < 0 {
-			return fmt.Errorf("--ttl=%s, expected a positive duration", *ttl)
+		if *ttl != 0 && *ttl < time.Second {
+			return fmt.Errorf("--ttl=%s, expected at least 1s", *ttl)
 		}
 		return nil
 	}
