@@ -15,7 +15,7 @@ A restricted principal that knows a secret's SHA-256, its account and its exact 
 principals, and an import outside them removes it. The marker keeps its sequence, so that no vault copy brings it back as a lost one.
 
 **Not covered.** After a recovery, that row can hide an authorized revocation of the same ID which was lost: a copy sends only what the shard lacks. The import then keeps it, if the ID could have been issued at the recovery, because the other error would make
-a revoked token valid. `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery` is marked as expected to fail. A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier.
+a revoked token valid. `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery` is marked as expected to fail. A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier (`TestWriterOfAPrefixCannotBlockAnImportByIssuingItsID`, expected to fail).
 Tombstones and revocations from before the fix stay.
 
 **Tests.** `TestRevokerOfAPrefixCannotBlockAnImport` and `TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows`, on processes, failed before their fixes. `TestRecoveryReappliesNoRevocationThatAnImportHasRemoved` covers the copies.

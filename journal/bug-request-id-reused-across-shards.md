@@ -46,6 +46,7 @@ A reservation alone rejects nothing, because its request may still be refused an
 One store as the arbiter would need no retries, but two gateways can disagree on which that is.
 
 It still misses a request if all stores that both have reached restart in between, or if a program reuses an ID that the Go client generated while its first attempt is still in transit. That attempt reserves nothing.
+`TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` is marked as expected to fail.
 
 **Tests.** `TestConcurrentRequestsWithOneIDAreNotBothExecuted` and `TestRequestIDIsNotReusedWhileItsStoreIsSilent`, on processes, failed before the fix. `TestRefusedRequestLeavesItsIDFree` covers the release.
 

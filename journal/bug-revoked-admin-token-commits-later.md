@@ -37,6 +37,7 @@ released. A fenced write goes back to its gateway, which checks the token again.
 *and* its gateway's clock is wrong. A new leader has no fence, so a gateway also checks again when it has learned of a leader since the last check.
 
 A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the deadline, which is now 1.5 s.
+So does the second of two overlapping withdrawals. `TestOperatorHasAnAuthorizationDeadline`, `TestNoWriteCommitsAfterItsAdminTokenHasExpired` and `TestSecondOfTwoOverlappingWithdrawalsRequestsAFence` are marked as expected to fail.
 
 The first version fenced the whole account for any of its tokens. An independent model-run test showed that 12 revocations per second then starved the account's valid token. A fence now names only the tokens that lose a permission
 (`TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken`). The same test showed that a fallback of 2.1 s outlasted the Go client's first attempt, so that the wait began again.

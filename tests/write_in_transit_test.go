@@ -1,0 +1,60 @@
+package tests
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
+)
+
+// The request for which the ID was generated is delayed until the other one has returned.
+func TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names, service := c.createAccountOnEveryShard(), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	delayed := &tessalyv1.DeleteAccountRequest{Name: names[0]}
+	delayed.RequestId = requestid.Generate(&tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: delayed}})
+	_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
+		return service.DeleteAccount(c.ctx, &tessalyv1.DeleteAccountRequest{Name: names[1], RequestId: delayed.GetRequestId()})
+	})
+	require.NoError(t, err)
+	_, err = callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.DeleteAccount(c.ctx, delayed) })
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+}
+
+func TestNoWriteCommitsAfterItsAdminTokenHasExpired(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
+	names, scopes := c.createAccountOnEveryShard(), []string{"tessaly:write:app/"}
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	c.commitWrite(client.UpdateAccount{Name: names[0], Scopes: &scopes})
+	require.NoError(t, c.SetNetworkDelay("c1", 100*time.Millisecond))
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	admin := c.commitWrite(client.IssueToken{Account: names[0], Scopes: scopes, TTL: 2 * time.Second})
+	id, err := token.ParseID(admin.TokenID)
+	require.NoError(t, err)
+	ctx, expireTime := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token), id.Expiry().Time()
+	var writes sync.WaitGroup
+	results := make([]*tessalyv1.WriteResult, 20)
+	for index := range results {
+		writes.Go(func() {
+			time.Sleep(time.Until(expireTime) - time.Duration(index)*10*time.Millisecond)
+			results[index], _ = service.IssueToken(ctx, &tessalyv1.IssueTokenRequest{Account: names[1]})
+		})
+	}
+	writes.Wait()
+	knownbug.AllowFailure(t, func(t assert.TestingT) {
+		for _, result := range results {
+			assert.Negative(t, result.GetCommitTime().AsTime().Sub(expireTime))
+		}
+	})
+}
