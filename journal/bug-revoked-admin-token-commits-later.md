@@ -45,3 +45,7 @@ The first version fenced the whole account for any of its tokens. An independent
 **Tests.** `TestNoWriteCommitsAfterTheWithdrawalOfItsAdminTokenReturns` and `TestAdminTokenCanBeRevokedWhileAnotherShardIsUnreachable`, on processes, failed before the fix. `TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated` covers the leader.
 
 **Cost.** Such a request takes two more round trips between zones, or 1.6 s if a leader is unreachable. In three alternating runs on a saturated machine, the median revocation of an admin token went from 7, 11 and 8 ms to 17, 21 and 19 ms. After a withdrawal from a whole account, its new tokens wait about 100 ms. Each revocation of a token reads its row.
+
+**While the clocks disagree.** The deadline counts from the latest possible time to the earliest, so one clock that was 30 s fast made it 31.5 s. An independent model-run test then got issuances past the 1.6 s wait in 4 of 10 runs.
+Comparing the most likely times instead would refuse every token's writes wherever two nodes judge differently. So a fence lasts longer by the span, and a request that cannot reach a leader is not acknowledged meanwhile
+(`TestFenceOutlastsADeadlineThatTheClocksProlong`, `TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree`).

@@ -19,6 +19,8 @@ const fenceLifetime = registry.AuthorizationLifetime + time.Second
 type authorizationFences struct {
 	mutex   sync.Mutex
 	entries expiringMap[fencedName, authorizationFence]
+	// clockSpan is the disagreement of the clocks at the last fence, which prolongs the deadlines.
+	clockSpan time.Duration
 }
 
 type fencedName struct {
@@ -33,11 +35,12 @@ type authorizationFence struct {
 	checkTime   int64
 }
 
-func (f *authorizationFences) addFences(now time.Duration, latestTime int64, request *nodepb.CompleteRevocationRequest) {
-	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: latestTime + int64(clock.MaxSkew)}
+func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval, request *nodepb.CompleteRevocationRequest) {
+	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.entries.expire(now, fenceLifetime, math.MaxInt)
+	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
+	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 	for _, account := range request.GetAccounts() {
 		f.entries.putEntry(fencedName{name: account}, fence)
 	}
@@ -50,7 +53,7 @@ func (f *authorizationFences) addFences(now time.Duration, latestTime int64, req
 func (f *authorizationFences) isFenced(now time.Duration, principal *nodepb.Principal, deadline int64, receiveTime time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.entries.expire(now, fenceLifetime, math.MaxInt); f.entries.isEmpty() {
+	if f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt); f.entries.isEmpty() {
 		return false
 	}
 	isRefusedBy := func(name fencedName) bool {
@@ -75,7 +78,7 @@ func (s *Store) isAuthorizationStale(request *nodepb.WriteRequest, receiveTime t
 
 func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.CompleteRevocationRequest) (*nodepb.CompleteRevocationResponse, error) {
 	options := &s.store.options
-	s.store.authorizationFences.addFences(options.Clock.Monotonic(), options.MajorityTime.Read().Latest, request)
+	s.store.authorizationFences.addFences(options.Clock.Monotonic(), options.MajorityTime.Read(), request)
 	_, err := s.store.Submit(ctx, request.GetShard(), Task{
 		Priority: PriorityRevocation, ObservedCommitTime: request.GetReportedCommitTime(), ByteCount: request.SizeVT(),
 		Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {

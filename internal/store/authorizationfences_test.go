@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -14,7 +15,7 @@ func TestFenceRefusesOnlyEarlierChecksOfItsNames(t *testing.T) {
 	const start, checkTime = time.Hour, int64(1000 * time.Hour)
 	const deadline, later = checkTime + int64(registry.AuthorizationLifetime), start + time.Second
 	var fences authorizationFences
-	fences.addFences(start, checkTime, &nodepb.CompleteRevocationRequest{Accounts: []string{"admin", "token:revoked"}, Prefix: "team/"})
+	fences.addFences(start, clock.NewPoint(checkTime), &nodepb.CompleteRevocationRequest{Accounts: []string{"admin", "token:revoked"}, Prefix: "team/"})
 	for account, expected := range map[string]bool{"admin": true, "team/": true, "team/a": true, "admin/a": false, "team": false, "": false} {
 		require.Equal(t, expected, fences.isFenced(later, &nodepb.Principal{Name: "token:valid", Account: account}, deadline, later), "account=%q", account)
 	}
@@ -22,4 +23,13 @@ func TestFenceRefusesOnlyEarlierChecksOfItsNames(t *testing.T) {
 	require.False(t, fences.isFenced(later, admin, deadline+int64(time.Second), later))
 	require.True(t, fences.isFenced(later, admin, deadline+int64(time.Hour), start), "a gateway's clock is ahead")
 	require.False(t, fences.isFenced(start+3*fenceLifetime, admin, deadline, later))
+}
+
+func TestFenceOutlastsADeadlineThatTheClocksProlong(t *testing.T) {
+	var fences authorizationFences
+	bounds := clock.Interval{Latest: int64(30 * time.Second)}
+	fences.addFences(0, bounds, &nodepb.CompleteRevocationRequest{Accounts: []string{"admin"}})
+	for now := time.Duration(0); now < bounds.GetWidth()+registry.AuthorizationLifetime; now += time.Second {
+		require.True(t, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, bounds.Latest+int64(registry.AuthorizationLifetime), now), now)
+	}
 }

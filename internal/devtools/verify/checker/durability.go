@@ -105,9 +105,12 @@ func checkIdempotence(x *index, result *Result) {
 		decided := filterEvents(attempts, isDecided)
 		slices.SortStableFunc(decided, func(left, right *history.Event) int { return cmp.Compare(left.End, right.End) })
 		for position := 1; position < len(decided); position++ {
-			first, repeat := decided[position-1], decided[position]
-			result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result || x.isLostBetween(first, repeat),
-				"a repeated request ID returned a different result", first, repeat)
+			repeat := decided[position]
+			// The earliest result that no command may have lost binds the repeat.
+			if firstIndex := slices.IndexFunc(decided[:position], func(attempt *history.Event) bool { return !x.isLostBetween(attempt, repeat) }); firstIndex >= 0 {
+				first := decided[firstIndex]
+				result.expect(first.Outcome == repeat.Outcome && first.Result == repeat.Result, "a repeated request ID returned a different result", first, repeat)
+			}
 		}
 	}
 }

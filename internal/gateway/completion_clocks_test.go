@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/clock"
+)
+
+func TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := buildRefusingGateway(nil)
+		g.shards.Store(&[]*shard{newShard(0, new(prober))})
+		call := &writeCall{writeSender: writeSender{gateway: g, withdrawnAccounts: []string{"admin"}}, ctx: t.Context(), operations: []*tessalyv1.Operation{{}}}
+		require.NoError(t, call.completeRevocation(nil))
+
+		g.majorityTime.SetOrigin(clock.NewPoint(g.options.Clock.ReadOrigin()).Widen(15 * time.Second))
+		require.ErrorContains(t, call.completeRevocation(nil), "the clocks differ")
+	})
+}
