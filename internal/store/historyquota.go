@@ -26,7 +26,7 @@ const (
 	// rate by a scarceOverdraftDivisor-th of it. At exhaustedSpaceFactor times, no large operation is admitted.
 	scarceSpaceFactor      = 2
 	scarceOverdraftDivisor = 16
-	exhaustedSpaceFactor   = 8
+	exhaustedSpaceFactor   = 6
 )
 
 // historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
@@ -114,13 +114,18 @@ func (q *historyQuota) isRefusedExcessAbove(factor int64) bool {
 	return q.state.space.usableBytes > 0 && q.refusedBytes/factor > q.state.computeRemainingBytes()
 }
 
+// isTooScarceForLargeOperations also holds for an excess below minRefusedExcessBytes. It requires q.mutex.
+func (q *historyQuota) isTooScarceForLargeOperations(usage *historyUsage) bool {
+	return q.isRefusedExcessAbove(exhaustedSpaceFactor) || q.isRefusedExcessAbove(scarceSpaceFactor) &&
+		usage.excessBytes > max(q.state.computeRemainingBytes()/scarceOverdraftDivisor, q.state.computeSustainableBytes(toleratedBurst))
+}
+
 // classifyUsage requires q.mutex.
 func (q *historyQuota) classifyUsage(usage *historyUsage) {
 	remainingBytes, usableBytes := q.state.computeRemainingBytes(), q.state.space.usableBytes
 	limitBytes, maxOverdraftBytes := max(remainingBytes, minRefusedExcessBytes), remainingBytes/overdraftDivisor
-	isScarce := q.isRefusedExcessAbove(scarceSpaceFactor)
-	if isScarce {
-		limitBytes, maxOverdraftBytes = 0, remainingBytes/scarceOverdraftDivisor
+	if q.isRefusedExcessAbove(scarceSpaceFactor) {
+		limitBytes, maxOverdraftBytes = minRefusedExcessBytes, remainingBytes/scarceOverdraftDivisor
 	}
 	if !q.hasSpace || usage.excessBytes < max(limitBytes, q.state.computeSustainableBytes(toleratedBurst)) {
 		usage.overdraftBytes, usage.isFillingVault = 0, false
@@ -128,7 +133,7 @@ func (q *historyQuota) classifyUsage(usage *historyUsage) {
 	}
 	// A principal that fills the vault reaches its limit while about as much is usable. If far less is, the space went
 	// elsewhere, and a full vault must not stop the ordinary writers.
-	isCause := q.state.isReported && (isScarce || usableBytes >= usage.excessBytes/4) && usage.overdraftBytes > maxOverdraftBytes
+	isCause := q.state.isReported && usableBytes >= usage.excessBytes/4 && usage.overdraftBytes > maxOverdraftBytes
 	usage.isFillingVault = isCause || usage.isFillingVault && usableBytes > 0
 }
 
@@ -169,7 +174,7 @@ func (q *historyQuota) getShortage(principal string) registry.HistoryShortage {
 	switch {
 	case usage.isFillingVault:
 		return registry.HistoryShortage{IsFillingVault: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
-	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes), q.isRefusedExcessAbove(exhaustedSpaceFactor):
+	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes), q.isTooScarceForLargeOperations(usage):
 		// The first holds if the vault is absent or full, and by its last report the backlog is about to exceed its space.
 		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
 	case min(usage.excessBytes, q.state.unarchivedBytes) >= max(remainingBacklogBytes, minRefusedExcessBytes):

@@ -100,7 +100,10 @@ func TestSeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
 	for index := range 10 {
 		for range 100 {
 			vault.advanceOneStep()
-			vault.tryWrite(fmt.Sprint("token:", index), 1<<20)
+			// An operation of this size is large.
+			if principal := fmt.Sprint("token:", index); !vault.quota.getShortage(principal).IsFillingBacklog {
+				vault.tryWrite(principal, 1<<20)
+			}
 		}
 	}
 	require.Greater(t, vault.space.usableBytes, int64(16<<20))
@@ -130,6 +133,18 @@ func TestOrdinaryWritesOfAnyNumberOfPrincipalsCannotFillTheVault(t *testing.T) {
 	vault.floodWithPrincipals(1000, 32<<10, false)
 	require.True(t, vault.tryWrite("client:issuer", 2<<10))
 	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Positive(expected, vault.space.usableBytes) })
+}
+
+func TestEarlierFloodGetsNoSmallWriterRefused(t *testing.T) {
+	for _, usableBytes := range []int64{10 << 20, 4 << 20} {
+		vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+		vault.floodWithPrincipals(1, 32<<10, false)
+		vault.space.usableBytes = usableBytes
+		for range 50 {
+			vault.advanceOneStep()
+			require.True(t, vault.tryWrite("token:ordinary", 32<<10), "usable_bytes=%d", usableBytes)
+		}
+	}
 }
 
 func TestStandardLoadIsNotRefusedAfterASeriesOfFloods(t *testing.T) {
