@@ -38,6 +38,9 @@ Independent model-run tests of the fix found these, each after a reboot of every
 | One slow clock set every commit time. Tokens were issued already expired, and a restore was wrong by a second or refused. | Writes took the lower bound of the span. They now take the most likely time. `TestOneSlowClockWithoutAnAgreedTimeSetsNoCommitTime` |
 | With two slow clocks, an expired token became valid when the third zone failed. | An outvoted reading was dropped with its node. It now stays while the time is disputed, and the saved time widens the bounds too. |
 
+Another such test found the first of these without a reboot. One zone was down, and both other stores restarted, one a day slow. The majority then spanned both clocks, and writes took its lower bound. They now take the agreed time, within that span
+(`TestOneWrongClockOfTwoSetsNoWriteTime`). In that state a machine whose wall and monotonic clocks both run fast now sets the commit times, where one whose clocks run slow did before.
+
 ## What cannot be fixed
 
 | One history | The other | The product |

@@ -57,6 +57,10 @@ func (m *Monitor) applyAgreement(majority clock.Interval, wallOrigins map[string
 		return span.Span(agreed), agreed
 	default:
 		m.followAgreement(agreed, majority, now)
+		// With the samples of only two zones, majority starts at a clock that has stepped back.
+		if majority.Earliest < tolerated.Earliest {
+			return majority, clock.Interval{Earliest: majority.Clamp(agreed.Earliest), Latest: majority.Clamp(agreed.Latest)}
+		}
 		return majority, majority
 	}
 }

@@ -85,6 +85,20 @@ func (c *monitorCluster) sendProbe(source *Monitor, target string) {
 	}
 }
 
+func TestOneWrongClockOfTwoSetsNoWriteTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		c := newMonitorCluster(t)
+		delete(c.running, "c")
+		c.startStores(offset, "a")
+		c.startStores(0, "b")
+		c.loadAgreements(clock.GetBootID())
+		c.exchangeProbes()
+		for name, monitor := range c.running {
+			require.WithinDuration(t, time.Now(), time.Unix(0, monitor.GetMajority().ReadForWrites().Earliest), 20*time.Second, "store=%s offset=%s", name, offset)
+		}
+	}
+}
+
 func TestAgreedTimeTellsOneWrongClockFromTwo(t *testing.T) {
 	const hour = time.Hour
 	for name, test := range map[string]struct {
