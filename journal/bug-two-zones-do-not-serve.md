@@ -31,6 +31,7 @@ An independent model-run test of the first version (8df0148) found three faults 
   A disk now continues only an incarnation that it has logged itself.
 - A seal survived `trust-disk` and `recovery force`; see the last row above.
 - After SIGTERM of C, A and B in turn, A and C no longer resumed. A stopping store now tells its peers, and for 5 minutes they leave no seal on its account.
+- A later test gave A and C SIGTERM together. Each closed its server before it told the other, so both sealed. A store now also tells them when its stop begins, which takes up to 1 s while a voter is cut off (`TestTwoStoresServeAfterTheyHaveStoppedTogether`).
 
 **Rejected.** Two witnesses: each would confirm a seal that was used with the other. Releasing a sealed replica once its witness has left the topology: the witness may have been drained after A ran on another host, and C knows of neither. Counting a peer with a stalled disk as failed, with a timeout of 1.5 s: on a saturated machine, stops then often left no seal.
 

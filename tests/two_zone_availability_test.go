@@ -73,6 +73,19 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 	}
 }
 
+// In about every fourth stop, both close their servers before either has begun to seal.
+func TestTwoStoresServeAfterTheyHaveStoppedTogether(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	for range 5 {
+		c.waitUntilVerified(c.listGateways()...)
+		require.NoError(t, errors.Join(c.StopNodes("a1", "c1"), c.StopNodes("b1")))
+		c.startNodes("a1", "c1")
+		require.True(t, c.checkUntilAnswered(c.operator, subject.Token).Valid)
+		c.startNodes("b1")
+	}
+}
+
 func TestTwoStoresServeAfterAllHaveStoppedInTurn(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.waitUntilVerified(c.listGateways()...)

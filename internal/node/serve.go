@@ -114,6 +114,9 @@ func (n *node) serve(ctx context.Context) (err error) {
 		publicServer.GracefulStop()
 	})
 	if err == nil {
+		if n.store != nil {
+			front.tasks.Go(n.store.Host().AnnounceStop)
+		}
 		n.finishRequests(drainer, drained)
 	} else {
 		waitForClose(drained, callDrainTimeout)

@@ -32,6 +32,8 @@ const (
 	clusterStopDuration = 5 * time.Minute
 	// maxSealAge exceeds a reboot. It limits the time in which a witness that has missed a recovery can confirm a seal.
 	maxSealAge = 20 * time.Minute
+	// announcementTimeout bounds how long a voter that is cut off delays AnnounceStop.
+	announcementTimeout = time.Second
 )
 
 // heldSeal is the witness's side of a seal.
@@ -63,6 +65,16 @@ func (r *Replica) getConfigurationIndex() uint64 {
 	return max(r.record.AppliedVoters.GetIndex(), r.snapshotReceiver.restoredIndex)
 }
 
+// AnnounceStop tells the other voters that an orderly stop has begun. The node's server must run until it returns, so that of two
+// stores that stop together, each has either heard or reached the other.
+func (h *Host) AnnounceStop() {
+	groupsByPeer := map[uint64][]uint32{}
+	for _, storeID := range h.listFellowVoters() {
+		groupsByPeer[storeID] = nil
+	}
+	h.depositSeals(groupsByPeer, 0, announcementTimeout)
+}
+
 // sealReplicas seals each stopped replica of which a voter has failed. The others get no seal, so that they can resume within
 // this boot with any one voter.
 func (h *Host) sealReplicas(replicas []*Replica) error {
@@ -83,7 +95,7 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 		}
 		r.mutex.Unlock()
 	}
-	responses := h.depositSeals(groupsByPeer, nonce)
+	responses := h.depositSeals(groupsByPeer, nonce, h.options.PeerTimeout)
 	hasFailed := func(storeID uint64) bool {
 		stopTime := h.getPeer(storeID).stopTime.Load()
 		return responses[storeID] == nil && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
@@ -123,8 +135,8 @@ func (r *Replica) storeSeal(seal *nodepb.Seal) error {
 }
 
 // depositSeals returns a response for each peer that runs.
-func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64) map[uint64]*nodepb.DepositSealResponse {
-	ctx, cancel := context.WithTimeout(context.Background(), h.options.PeerTimeout)
+func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64, timeout time.Duration) map[uint64]*nodepb.DepositSealResponse {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	responses := map[uint64]*nodepb.DepositSealResponse{}
 	var mutex sync.Mutex

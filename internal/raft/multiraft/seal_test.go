@@ -71,6 +71,21 @@ func TestAnyTwoVotersResumeAfterAllHaveStoppedInTurn(t *testing.T) {
 	}
 }
 
+// Store 1's last call does not reach store 2, whose server has closed at the same time.
+func TestAnnouncedStopOfAVoterLeavesNoSeal(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	waitUntil(t, "store 2 has the announcement", func() bool {
+		c.stores[1].host.AnnounceStop()
+		return c.stores[2].host.getPeer(1).stopTime.Load() != nil
+	})
+	c.stores[1].stop()
+	stopped := c.stores[2].getReplica()
+	c.stores[2].shutDownInOrder()
+	require.Nil(t, stopped.record.Seal)
+}
+
 func TestVoterThatStoppedLongAgoCountsAsFailed(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)
