@@ -33,9 +33,8 @@ func (h *harness) readNewestManifest(name string) (*vaultpb.Manifest, string) {
 	return manifest, paths[len(paths)-1]
 }
 
-// writeUncheckedBase gives a node that has never run an image of shard 0's head with extraRows, signed as an earlier release
-// signed those that it built.
-func (h *harness) writeUncheckedBase(name string, extraRows ...*logentry.Row) {
+// writeImportedBase gives a node that has never run an image of shard 0's head with extraRows.
+func (h *harness) writeImportedBase(name string, extraRows ...*logentry.Row) {
 	archive := h.openArchive(name)
 	require.NoError(h, archive.Initialize(h.Context(), historytest.ClusterID, testShardCount))
 	h.cluster.UseLog(0, func(log *historytest.Log) {
@@ -45,7 +44,11 @@ func (h *harness) writeUncheckedBase(name string, extraRows ...*logentry.Row) {
 	})
 	require.NoError(h, archive.Close())
 	h.cluster.Truncate(0)
+}
 
+// writeUncheckedBase is writeImportedBase, signed as an earlier release signed the images that it built.
+func (h *harness) writeUncheckedBase(name string, extraRows ...*logentry.Row) {
+	h.writeImportedBase(name, extraRows...)
 	manifest, path := h.readNewestManifest(name)
 	manifest.State.Images[1].Imported = false
 	body, err := manifest.MarshalVT()
@@ -126,6 +129,21 @@ func TestImageThatAnotherCopyContradictsServesNoRestore(t *testing.T) {
 	h, planRestore := startWithOverwrittenWrongRow(t, "a1", "b1")
 	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_MAINTENANCE_FAILING)
 	require.ErrorContains(t, planRestore(), "another copy contradicts")
+}
+
+// An earlier release has refilled b1 from a1.
+func TestWrongImageIsNotConfirmedByACopyOfItself(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1")
+	h.write(40)
+	h.writeUncheckedBase("a1", wrongRow)
+	h.writeImportedBase("b1", wrongRow)
+	h.write(10)
+	h.start("a1")
+	h.start("b1")
+	h.waitUntilImagesAreChecked("a1")
+	_, isFound, err := h.openFirstShard("a1").GetVersion(t.Context(), plantedKey, 40)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.False(expected, isFound) })
 }
 
 func TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince(t *testing.T) {
