@@ -1,0 +1,35 @@
+package tests
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
+)
+
+func TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	c.waitForArchive(c.createAccountWithToken(ledgerAccount).CommitTime)
+	c.replaceDisks("b1", "c1")
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	c.vaultRunner.runRecoveryCommand(exitSuccess, "approve")
+	c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+	c.waitForArchive(time.Now())
+
+	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
+	c.replaceDisks(c.listGateways()...)
+	c.liveRunner.runText(exitSuccess, "--timeout", "1m", "cluster", "bootstrap", "--shards", "1")
+	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.startNodes(c.listVaultNodes()...)
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "vault", "epoch", "open").Run() })
+	isValid := c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isValid) })
+}
