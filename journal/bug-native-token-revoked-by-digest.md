@@ -38,6 +38,9 @@ A tombstone of an earlier release, which had revoked nothing, kept a valid token
 *before* it searches, so each token is either found or never created. It is an ordinary revocation row, so the vault and a recovery keep it like any other. Checks do not read it, and the index omits it. No earlier release wrote one, so old tombstones stay without effect.
 It is written only once every node is upgraded, and only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped; its plan still counts it as recreated.
 
+An independent model-run test of this rule let a recovery lose both the token's deletion and the wildcard. The wildcard came back, and the token stayed valid. A shard that takes back a wildcard now scans its markers, and revokes the native IDs with that digest
+(`TestLostRevocationOfADigestRevokesItsNativeToken`, which failed before). The shard's writes wait for that scan, once for each batch of 1,000 lost rows that has a wildcard. It was not timed at full size.
+
 A digest with an alias is now searched on every shard too, but with a proof of freshness only on that of the alias's account.
 
 **Still open.** A digest with an alias gets no wildcard, so a native token that was imported against the documented format, and that appears only after the revocation, is valid. The gateway cannot tell it from any other imported secret.

@@ -51,6 +51,7 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 			row.Trusted = false
 		}
 	}
+	r.revokeTokensOfReappliedDigests()
 	if request.GetComplete() && copyName == "" {
 		confirmVoter(row, request.GetStoreId(), request.GetReplicaEnd())
 	} else if request.GetComplete() {

@@ -12,6 +12,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -91,6 +92,8 @@ type restorer struct {
 	transaction
 	Environment
 	operations []*logentry.OperationRecord
+	// reappliedDigests has those of the wildcard IDs whose lost revocations were written.
+	reappliedDigests map[token.Digest]bool
 }
 
 func newRestorer(reader Reader, environment Environment) *restorer {

@@ -52,7 +52,7 @@ func ApplyLostRevocations(reader Reader, environment Environment, request *nodep
 			getReport(job).RevocationsReapplied++
 		}
 	}
-	if len(r.mutations) > 0 {
+	if r.revokeTokensOfReappliedDigests(); len(r.mutations) > 0 {
 		r.putJob(job)
 	}
 	return r.buildOutcome(nil, job)
@@ -84,6 +84,9 @@ func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *log
 		if isSelected {
 			selected = append(selected, revocation)
 		}
+	}
+	if !isCopyPending {
+		selected = r.omitWildcardsOutsideRange(selected, names)
 	}
 	return selected, nil
 }
@@ -171,6 +174,7 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		}
 		row.Reapplied = true
 		r.putRow(logentry.IDKey(kind, id), row)
+		r.recordReappliedID(id)
 		return marker.GetAccount()
 	}
 	name = string(revocation.key.Name)
