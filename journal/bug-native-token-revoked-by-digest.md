@@ -36,14 +36,17 @@ A tombstone of an earlier release, which had revoked nothing, kept a valid token
 
 **Fix.** One rule in the stores: a shard that has the revocation of a digest's *wildcard ID* creates no native token with that digest, whether by an issuance, a rotation, a restore or a lost rotation. The gateway revokes that ID on every shard
 *before* it searches, so each token is either found or never created. It is an ordinary revocation row, so the vault and a recovery keep it like any other. Checks do not read it, and the index omits it. No earlier release wrote one, so old tombstones stay without effect.
-It is written only once every node is upgraded, and only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped; its plan still counts it as recreated.
+It is written only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped; its plan still counts it as recreated.
 
 An independent model-run test of this rule let a recovery lose both the token's deletion and the wildcard. The wildcard came back, and the token stayed valid. A shard that takes back a wildcard now scans its markers, and revokes the native IDs with that digest
 (`TestLostRevocationOfADigestRevokesItsNativeToken`, which failed before). The shard's writes wait for that scan, once for each batch of 1,000 lost rows that has a wildcard. It was not timed at full size.
 
 A digest with an alias is now searched on every shard too, but with a proof of freshness only on that of the alias's account.
 
-**Still open.** A digest with an alias gets no wildcard, so a native token that was imported against the documented format, and that appears only after the revocation, is valid. The gateway cannot tell it from any other imported secret.
+At first the wildcard waited for every node's upgrade, and the same test restored a token that was revoked during one. It now waits only for nodes of the first release; a later one stores it as a never-issued ID, against that quota.
+
+**Still open.** A leader that is not upgraded does not enforce the row, and a refusal would stop all revocations by SHA-256 during an upgrade (`TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails`, expected to fail).
+A digest with an alias gets no wildcard, so a native token that was imported against the documented format, and that appears only after the revocation, is valid. The gateway cannot tell it from any other imported secret.
 A wildcard for each would make every revocation of an imported token need every shard, and would let a revoker of one prefix block tokens under others. `TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater` is marked as expected to fail.
 
 **Tests.** `TestRevocationByDigestCoversANativeTokenThatAppearsLater`, `TestOpenRestoreRecreatesNoNativeTokenThatIsRevokedByDigest` and `TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard`, on processes. All failed before the fix,

@@ -71,9 +71,10 @@ func (c *writeCall) findNativeTokens() (ids []token.ID) {
 }
 
 // revokeWildcardIDs keeps every shard from creating a native token whose secret has a tombstone, so that a later search misses none.
+// A leader of an earlier release stores the row like that of any unknown ID, and enforces it once it is upgraded.
 func (c *writeCall) revokeWildcardIDs(ctx context.Context, secrets []*secretRevocation) {
 	access := registry.NewAccess(c.principal)
-	if !access.AllowsAll(registry.PermissionRevoke) || topology.ComputeFormatLevel(c.gateway.options.Topology.Get()) < logentry.WildcardFormatLevel {
+	if !access.AllowsAll(registry.PermissionRevoke) || topology.ComputeFormatLevel(c.gateway.options.Topology.Get()) < logentry.AliasFormatLevel {
 		return
 	}
 	secrets = slices.DeleteFunc(slices.Clone(secrets), func(revocation *secretRevocation) bool { return !revocation.hasTombstone })
