@@ -32,6 +32,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
 - [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
 - [A restore recreated deleted tokens of a blocked token's account](bug-block-recreated-sibling-tokens.md)
+- [A drain without a target gave no reason](bug-blocked-drain-gave-no-reason.md)
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
@@ -52,6 +53,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An import that had waited in a frozen gateway took effect](bug-delayed-import-takes-effect.md)
 - [Deleted accounts freed no index memory](bug-deleted-accounts-kept-index-memory.md)
 - [One deleted imported token rejected a whole batch of rotations](bug-deleted-import-rejects-a-batch-of-rotations.md)
+- [A deleted token kept a trusted quarantine from ending](bug-deleted-token-prolonged-a-quarantine.md)
 - [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
@@ -60,6 +62,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
 - [Two processes of one store superseded each other](bug-duplicate-processes-supersede-each-other.md)
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
+- [A vault copy without history passed its verification](bug-empty-copy-passed-verification.md)
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
@@ -92,6 +95,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
 - [A native token that was revoked by its SHA-256 stayed valid](bug-native-token-revoked-by-digest.md)
+- [A cluster that was bootstrapped again is stopped by the former one's recovery](bug-new-cluster-is-stopped-by-a-former-recovery.md)
 - [An OAuth revocation of a saved token succeeded without effect](bug-oauth-revocation-without-effect.md)
 - [Old addresses after a replacement or a change of address](bug-old-addresses-after-replacement.md)
 - [An older disk resumed with a voter that had joined later](bug-older-disk-with-new-voter.md)
@@ -184,6 +188,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Trusting a disk missed the evidence of a copy with a gap](bug-trust-missed-vault-evidence.md)
 - [Trusting too few disks reported success](bug-trust-reported-false-success.md)
 - [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
+- [The command line accepted a lifetime below the minimum](bug-ttl-below-the-minimum.md)
 - [Manifests of two chains in one directory passed for one chain](bug-two-chains-in-one-directory.md)
 - [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)

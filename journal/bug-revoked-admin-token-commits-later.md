@@ -49,3 +49,4 @@ The first version fenced the whole account for any of its tokens. An independent
 **While the clocks disagree.** The deadline counts from the latest possible time to the earliest, so one clock that was 30 s fast made it 31.5 s. An independent model-run test then got issuances past the 1.6 s wait in 4 of 10 runs.
 Comparing the most likely times instead would refuse every token's writes wherever two nodes judge differently. So a fence lasts longer by the span, and a request that cannot reach a leader is not acknowledged meanwhile
 (`TestFenceOutlastsADeadlineThatTheClocksProlong`, `TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree`).
+A further test restarted the revoking gateway, which then knew no span. So it must also have an agreed time.

@@ -86,10 +86,10 @@ func (c *writeCall) completeRevocation(results []*tessalyv1.WriteResult) error {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			"the request has committed, but a shard may still run earlier writes of the admin tokens that it affects; repeat it with a timeout above %s", completionTimeout)
 	}
-	// The deadlines are longer by this span.
-	if span := c.gateway.majorityTime.Read().GetWidth(); span > 0 {
+	// The deadlines are longer by the span of the clocks. Without an agreed time, another gateway may know a wider one.
+	if times := c.gateway.majorityTime; times.Read().GetWidth() > 0 || !times.IsAgreed() {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-			"the request has committed, but a shard that does not answer may still run earlier writes of the admin tokens that it affects, because the clocks differ by %s", span)
+			"the request has committed, but a shard that does not answer may still run earlier writes of the admin tokens that it affects, because the clocks differ or three zones have not compared them")
 	}
 	return nil
 }

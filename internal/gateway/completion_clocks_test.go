@@ -16,6 +16,8 @@ func TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree(t *testing.
 		g := buildRefusingGateway(nil)
 		g.shards.Store(&[]*shard{newShard(0, new(prober))})
 		call := &writeCall{writeSender: writeSender{gateway: g, withdrawnAccounts: []string{"admin"}}, ctx: t.Context(), operations: []*tessalyv1.Operation{{}}}
+		require.ErrorContains(t, call.completeRevocation(nil), "have not compared")
+		g.majorityTime.SetAgreed(true)
 		require.NoError(t, call.completeRevocation(nil))
 
 		g.majorityTime.SetOrigin(clock.NewPoint(g.options.Clock.ReadOrigin()).Widen(15 * time.Second))
