@@ -20,3 +20,7 @@ The whole refill still takes as long as its data does, and `verify` waits for al
 **Tests.** `TestEmptyCopyArchivesTheNewestEpochFirst`, `TestSkippedEpochsAreNoPermanentGapUntilEveryCopyHasAnswered`.
 
 **Cost.** A backfill reads its staged entries a second time. The source copy must be upgraded.
+
+**The original run, repeated.** `tessaly verify --seed 41001 --faults all --duration 30m` at b0b5a61, on a host with a load average near 140, still failed `recovery`. The erased copy archived new writes, but
+five minutes later it was still refilling older epochs, and the final read of all records exceeded its two minutes too. Whether a quiet host passes is not known. The one `restore_result` violation of that run was the checker's: its model lacked
+[the rule](../docs/semantics.md#writes-during-a-restore) that a kept enable leaves deleted tokens deleted.

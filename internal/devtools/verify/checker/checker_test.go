@@ -220,13 +220,22 @@ func TestRestoreResult(t *testing.T) {
 			s.addCheck(80, 81, actual)
 		}
 	}
+	enableAfterFence := func(actual history.State) func(*script) {
+		return func(s *script) {
+			s.add(22, 23, history.UpdateAccount, history.Request{Disable: true})
+			restoreDeletion(29, actual)(s)
+			s.add(55, 56, history.UpdateAccount, history.Request{Enable: true})
+		}
+	}
 	runScripts(t, map[string]scriptCase{
-		"undoes a deletion":               {build: restoreDeletion(29, history.StateActive)},
-		"misses a deletion":               {restoreDeletion(29, history.StateAbsent), []string{RestoreResult}},
-		"includes the target time":        {build: restoreDeletion(30, history.StateAbsent)},
-		"excludes the target time":        {restoreDeletion(30, history.StateActive), []string{RestoreResult}},
-		"keeps a write after the fence":   {build: disableAfterFence(history.StateDisabled)},
-		"reverts a write after the fence": {disableAfterFence(history.StateActive), []string{RestoreResult}},
+		"keeps a deletion under an enable": {build: enableAfterFence(history.StateAbsent)},
+		"revives a token under an enable":  {enableAfterFence(history.StateActive), []string{RestoreResult}},
+		"undoes a deletion":                {build: restoreDeletion(29, history.StateActive)},
+		"misses a deletion":                {restoreDeletion(29, history.StateAbsent), []string{RestoreResult}},
+		"includes the target time":         {build: restoreDeletion(30, history.StateAbsent)},
+		"excludes the target time":         {restoreDeletion(30, history.StateActive), []string{RestoreResult}},
+		"keeps a write after the fence":    {build: disableAfterFence(history.StateDisabled)},
+		"reverts a write after the fence":  {disableAfterFence(history.StateActive), []string{RestoreResult}},
 		"grants what neither end state grants": {func(s *script) {
 			s.add(30, 31, history.UpdateAccount, history.Request{Disable: true})
 			s.addRestore(50, 70, 15)

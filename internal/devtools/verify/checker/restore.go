@@ -108,5 +108,5 @@ func (r *restoreReplay) applyJob(job *history.Event) {
 	for _, write := range r.fencedWrites {
 		r.state = r.state.Apply(&history.Event{Kind: write.Kind, Request: write.Request})
 	}
-	r.state = r.state.RestrictAccess(r.stateBeforeJob, target)
+	r.state = r.state.RestrictAccess(r.stateBeforeJob, target).KeepDeletions(r.stateBeforeJob, target)
 }

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // KeepToken returns s with one token as source has it.
 func (s State) KeepToken(id string, source State) State {
@@ -20,6 +23,20 @@ func (s State) RestrictAccess(live, target State) State {
 		s.account.isDisabled = true
 	default:
 		s.account.scope = intersectLists(s.account.scope, live.account.scope)
+	}
+	return s
+}
+
+// KeepDeletions returns s without the tokens that live lacks, and to which s would give access that they lacked in target.
+func (s State) KeepDeletions(live, target State) State {
+	isEnabled := target.account.isDisabled && !s.account.isDisabled
+	for _, restored := range s.tokens {
+		regainsScope := slices.ContainsFunc(strings.Fields(restored.scope), func(scope string) bool {
+			return isSubset(scope, s.account.scope) && !isSubset(scope, target.account.scope)
+		})
+		if (isEnabled || regainsScope) && restored.incarnation == s.account.incarnation && !live.getToken(restored.id).exists {
+			s = s.KeepToken(restored.id, live)
+		}
 	}
 	return s
 }
