@@ -24,7 +24,7 @@ The refused principals are kept in `history_refusals.json`. The excess of the ot
 **Still open.** Enough principals that each write little, one at the sustainable rate, or small writes while the vault is full or cut off. Take a thousand services that each write 100 KB once, and one thief of a thousand
 admin tokens who does the same: the stores see the same entries, and must not stall the first. Only an operator can issue such a token. The outcome is a reported gap, after the alarm `filling`.
 
-**Tests.** `TestSeriesOfPrincipalsCannotFillTheVault`, `TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes`, `TestStandardLoadIsNotRefusedAfterASeriesOfFloods`, `TestRefusalOutlastsARestartUntilTheVaultHasSpace`.
+**Tests.** `TestLargeWritesOfASeriesOfPrincipalsCannotFillTheVault`, `TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes`, `TestStandardLoadIsNotRefusedAfterASeriesOfFloods`, `TestRefusalOutlastsARestartUntilTheVaultHasSpace`.
 `TestOrdinaryWritesOfAnyNumberOfPrincipalsCannotFillTheVault` is expected to fail.
 
 **Cost.** Once the remaining space is below half of what floods have taken, for any reason, another principal's burst gets a sixteenth of the rest instead of half. One fsync whenever the number of refused principals changes.

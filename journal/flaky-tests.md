@@ -69,3 +69,6 @@ reaches the deletions in the cluster's first second, and if they continue into t
 
 `TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived` failed once with the race detector, after 11 s, and its output was not kept. The next 20 runs passed. One possible cause is that its open bug did not show, so its marker
 now allows that. This is a guess. A later failure at a load average near 400 was a TLS handshake's timeout.
+
+`TestFullDisksKeepServingAndDeletesFreeThem` once waited in vain for 210 MiB on one store. Its log shows it above the minimum of 200 MiB again at about the time of the deletes, and only a low store reclaims at once.
+Reclaiming up to twice the minimum would compact the whole database continuously under ordinary writes. The test keeps its threshold, and writes to such a store until it is low.

@@ -112,6 +112,10 @@ func TestFullDisksKeepServingAndDeletesFreeThem(t *testing.T) {
 		for _, name := range c.listGateways() {
 			c.waitUntil(func() error {
 				if freeBytes := c.readMetric(name, "tessaly_store_free_bytes"); freeBytes < 210<<20 {
+					// A store whose compaction has just returned it above the minimum reclaims only once it is low again.
+					if freeBytes >= 200<<20 {
+						_, _ = c.operator.Write(c.ctx, client.IssueToken{Account: ledgerAccount, Document: generateDocument(64 << 10)}) // The others may be low.
+					}
 					return fmt.Errorf("node=%s has free_bytes=%.0f, expected the space of the deleted documents", name, freeBytes)
 				}
 				return nil

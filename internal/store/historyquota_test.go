@@ -95,7 +95,7 @@ func TestSpaceIsThatOfTheMedianCopysFullestNode(t *testing.T) {
 	require.False(t, isReported)
 }
 
-func TestSeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
+func TestLargeWritesOfASeriesOfPrincipalsCannotFillTheVault(t *testing.T) {
 	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
 	for index := range 10 {
 		for range 100 {
