@@ -36,20 +36,31 @@ A tombstone of an earlier release, which had revoked nothing, kept a valid token
 
 **Fix.** One rule in the stores: a shard that has the revocation of a digest's *wildcard ID* creates no native token with that digest, whether by an issuance, a rotation, a restore or a lost rotation. The gateway revokes that ID on every shard
 *before* it searches, so each token is either found or never created. It is an ordinary revocation row, so the vault and a recovery keep it like any other. Checks do not read it, and the index omits it. No earlier release wrote one, so old tombstones stay without effect.
-It is written only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped; its plan still counts it as recreated.
+At first it was written only for a principal without a prefix, because anyone can derive a digest from a public ID. A restore counts such a token as skipped.
 
 An independent model-run test of this rule let a recovery lose both the token's deletion and the wildcard. The wildcard came back, and the token stayed valid. A shard that takes back a wildcard now scans its markers, and revokes the native IDs with that digest
-(`TestLostRevocationOfADigestRevokesItsNativeToken`, which failed before). The shard's writes wait for that scan, once for each batch of 1,000 lost rows that has a wildcard. It was not timed at full size.
-
-A digest with an alias is now searched on every shard too, but with a proof of freshness only on that of the alias's account.
-
-At first the wildcard waited for every node's upgrade, and the same test restored a token that was revoked during one. It now waits only for nodes of the first release; a later one stores it as a never-issued ID, against that quota.
-
-**Still open.** A leader that is not upgraded does not enforce the row, and a refusal would stop all revocations by SHA-256 during an upgrade (`TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails`, expected to fail).
-A digest with an alias gets no wildcard, so a native token that was imported against the documented format, and that appears only after the revocation, is valid. The gateway cannot tell it from any other imported secret.
-A wildcard for each would make every revocation of an imported token need every shard, and would let a revoker of one prefix block tokens under others. `TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater` is marked as expected to fail.
+(`TestLostRevocationOfADigestRevokesItsNativeToken`, which failed before). That scan [had bugs of its own](bug-lost-wildcard-misses-tokens.md).
 
 **Tests.** `TestRevocationByDigestCoversANativeTokenThatAppearsLater`, `TestOpenRestoreRecreatesNoNativeTokenThatIsRevokedByDigest` and `TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard`, on processes. All failed before the fix,
 the second only by its report: the vault's filter missed a tombstone only if that arrived after it had read them.
 
 **Cost.** One more point read for each issuance and each recreated token. Revoking a digest without an alias takes one more commit, and keeps one row on every shard. With an alias it takes a pass over the whole index instead of one shard's.
+
+## Aliases and upgrades
+
+Two cases still acknowledged a revocation whose token became valid later.
+
+**A digest with an alias** got no wildcard, because that would need every shard and would let a revoker of one prefix block tokens under others. So a native token that was imported against the documented format was valid once it was issued or restored.
+A wildcard now records its revokers' prefixes and covers only those. For an alias it is written *after* the request's own commit, so an unreachable shard delays the reply and not the imported token's revocation, and a denied request writes none.
+A rule on the imported token's shard alone would need no other shard, but would miss an import on another account.
+
+**During an upgrade**, a leader of an earlier release stored the wildcard without enforcing it, and charged it to the quota of never-issued IDs on every shard. A principal other than an operator could then revoke under 1,000 secrets a day in all.
+No row can make that release refuse an ID whose expiry and slot are unknown. So while any store is not upgraded, the gateway sends no wildcard, revokes the secret and the existing tokens, and returns `UNAVAILABLE` with the store's name.
+A rejection without effect would leave a leaked secret valid for the whole upgrade. The repeats are charged once against the revocation rate, which the Go client's retries would otherwise exhaust.
+
+**Not covered.** A vault copy sends only the wildcards that the shard lacks. If a recovery loses one, and a principal with a prefix revokes the same digest before the copy is heard, the lost one's other prefixes stay uncovered. This was not run.
+
+**Tests.** `TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater`, on processes, and `TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails` were expected failures. `TestWildcardOfAPrincipalWithAPrefixCoversOnlyThatPrefix` covers the shard.
+`TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard` had required an acknowledgement without the other shard, and now requires the effect without one.
+
+**Cost.** No `imported_sha256` is acknowledged while a shard is unreachable or a store is not upgraded. Each keeps one row on every shard. Revocations by ID, by OAuth and by `token revoke -` are unaffected.

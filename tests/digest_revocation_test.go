@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func (c *testCluster) revokeByDigest(secret string) client.WriteResult {
@@ -69,38 +67,47 @@ func TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard(t *tes
 	c.pinLeader(names[0], "a1")
 	c.pinLeader(names[1], "c1")
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1"))
-	importAndRevoke := func(secret string) {
+	importSecret := func(secret string) (revoke func() (*tessalyv1.WriteResult, error)) {
 		require.NoError(t, c.importToken(describeImport(names[0], secret)).Err)
-		// After this check the gateway's index has the token.
 		require.True(t, c.checkUntilAnswered(c.openGatewayClient("gateway-a1"), secret).Valid)
-		_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
+		return func() (*tessalyv1.WriteResult, error) {
 			return service.RevokeToken(c.ctx, &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256(secret)})
-		})
-		require.NoError(t, err)
-		c.requireInvalid(secret, client.InvalidRevoked)
+		}
 	}
-	importAndRevoke(c.commitWrite(client.IssueToken{Account: names[1]}).Token)
+	native := c.commitWrite(client.IssueToken{Account: names[1]}).Token
+	_, err := callUntilAnswered(c, importSecret(native))
+	require.NoError(t, err)
+	c.requireInvalid(native, client.InvalidRevoked)
 
-	// The revocation of an imported token does not need the other shard.
+	// Without the other shard, the revocation of an imported token takes effect and is not acknowledged.
 	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
 	for secret := "secret"; ; secret += "+" {
 		if digest, _ := token.ComputeImportedDigest(secret); digest.Slot().Shard(2) == 0 {
-			importAndRevoke(secret)
+			_, err := importSecret(secret)()
+			require.ErrorContains(t, err, "has taken effect at least in part")
+			require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+			c.requireInvalid(secret, client.InvalidRevoked)
 			return
 		}
 	}
 }
 
 func TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
-	secret, id := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
-	require.NoError(t, c.importToken(describeImport(ledgerAccount, secret)).Err)
-	c.revokeByDigest(secret)
-	_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
-		return c.operator.Write(c.ctx, client.IssueToken{Account: ledgerAccount, TokenID: id})
-	})
-	require.NotEqual(t, client.OutcomeUnknown, client.OutcomeOf(err))
-	isValid := c.checkUntilAnswered(c.operator, secret).Valid
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isValid) })
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names := c.createAccountOnEveryShard()
+	for _, revoker := range []*client.Client{c.operator, c.openWriter("app/", client.IssueToken{})} {
+		for _, name := range names {
+			secret, id := client.GenerateToken(name, time.Now().Add(time.Hour))
+			require.NoError(t, c.importToken(describeImport(names[0], secret)).Err)
+			_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
+				return revoker.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
+			})
+			require.NoError(t, err)
+			_, err = callUntilAnswered(c, func() (client.WriteResult, error) {
+				return c.operator.Write(c.ctx, client.IssueToken{Account: name, TokenID: id})
+			})
+			require.Equal(t, client.ReasonFailedPrecondition, client.ReasonOf(err))
+			c.requireInvalid(secret, client.InvalidUnknown)
+		}
+	}
 }

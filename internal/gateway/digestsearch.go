@@ -29,13 +29,9 @@ type digestPass struct {
 	finished chan struct{}
 }
 
-// queueDigestSearch does not wait. The pass finds the tokens that have the digests and exist throughout it. Without needsProof
-// it reads the index however stale that is, and so does not depend on the shard.
-func (g *Gateway) queueDigestSearch(target *shard, digests []token.Digest, needsProof bool) *digestPass {
-	s := &target.staleDigestSearcher
-	if needsProof {
-		s = &target.digestSearcher
-	}
+// queueDigestSearch does not wait. The pass finds the tokens that have the digests and exist throughout it.
+func (g *Gateway) queueDigestSearch(target *shard, digests []token.Digest) *digestPass {
+	s := &target.digestSearcher
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.next == nil {
@@ -44,7 +40,7 @@ func (g *Gateway) queueDigestSearch(target *shard, digests []token.Digest, needs
 	s.next.digestLists = append(s.next.digestLists, digests)
 	if !s.isRunning {
 		s.isRunning = true
-		go g.runDigestPasses(target, s, needsProof)
+		go g.runDigestPasses(target)
 	}
 	return s.next
 }
@@ -68,12 +64,9 @@ func (s *digestSearcher) takePass() (pass *digestPass) {
 }
 
 // runDigestPasses uses at most half of one core, together with the calls for the other shards.
-func (g *Gateway) runDigestPasses(target *shard, searcher *digestSearcher, needsProof bool) {
-	for pass := searcher.takePass(); pass != nil; pass = searcher.takePass() {
-		var freshnessErr error
-		if needsProof {
-			freshnessErr = g.waitForCurrentIndex(target)
-		}
+func (g *Gateway) runDigestPasses(target *shard) {
+	for pass := target.digestSearcher.takePass(); pass != nil; pass = target.digestSearcher.takePass() {
+		freshnessErr := g.waitForCurrentIndex(target)
 		g.digestScanSlot <- struct{}{}
 		startTime, digests := time.Now(), slices.Concat(pass.digestLists...)
 		slices.SortFunc(digests, func(left, right token.Digest) int { return bytes.Compare(left[:], right[:]) })

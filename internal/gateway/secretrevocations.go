@@ -85,7 +85,7 @@ func (c *writeCall) matchEarlierResolution() {
 func encodeUnresolvedSecrets(revocations []*secretRevocation) []byte {
 	var unresolved big.Int
 	for _, revocation := range revocations {
-		if revocation.request.GetTokenId() == revocation.digestID.String() {
+		if !revocation.hasAlias() {
 			unresolved.SetBit(&unresolved, revocation.index, 1)
 		}
 	}
@@ -186,6 +186,9 @@ func (c *writeCall) reportSecrets(results []*tessalyv1.WriteResult, err error) e
 	}
 	return nil
 }
+
+// hasAlias reports whether resolveSecrets has rewritten the request to name an imported token.
+func (r *secretRevocation) hasAlias() bool { return r.request.GetTokenId() != r.digestID.String() }
 
 // hasEffect reports whether this call may have revoked anything ahead of the request.
 func (r *secretRevocation) hasEffect() bool {

@@ -30,8 +30,8 @@ type shard struct {
 	backlog *shardBacklog
 	prober  *prober
 	// waitingSlots has the queries of submit.
-	waitingSlots                        *budget.Slots
-	digestSearcher, staleDigestSearcher digestSearcher
+	waitingSlots   *budget.Slots
+	digestSearcher digestSearcher
 	// witness is nil if the process has no store.
 	witness freshness.Witness
 

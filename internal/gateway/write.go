@@ -85,7 +85,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokens,
+	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokensAhead,
 }
 
 func (c *writeCall) run() {
@@ -111,12 +111,19 @@ func (c *writeCall) run() {
 			}
 		}
 		c.gateway.metrics.denials.recordResults(c.principal.GetName(), results)
-		if !c.needsCompletion(results) {
+		aliases := c.listRevokedAliases(results)
+		if len(aliases) == 0 && !c.needsCompletion(results) {
 			c.finish(results, nil)
 			return
 		}
 		c.reserved.releaseCPU()
-		c.gateway.writeWorkers.start(func() { c.finish(results, c.completeRevocation(results)) })
+		c.gateway.writeWorkers.start(func() {
+			var err error
+			if c.revokeNativeTokensOfAliases(aliases); c.needsCompletion(results) {
+				err = c.completeRevocation(results)
+			}
+			c.finish(results, err)
+		})
 	})
 }
 
@@ -209,8 +216,8 @@ func (c *writeCall) prepareParts() (err error) {
 func (c *writeCall) chargeRevocations() error {
 	if !c.isCharged {
 		requestID := c.requestID
-		if len(encodeUnresolvedSecrets(c.secrets)) > 0 {
-			// Each attempt searches the index and writes ahead of the request, so none is free.
+		if len(encodeUnresolvedSecrets(c.secrets)) > 0 && c.gateway.checkWildcardsEnforced() == nil {
+			// Each attempt searches the index and writes ahead of the request, so none is free, unless an upgrade makes all of them fail.
 			requestID = requestid.Generate()
 		}
 		c.isCharged, c.unpaid = true, c.gateway.revocations.chargeCredit(c.ctx, c.principal, requestID, c.operations)

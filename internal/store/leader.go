@@ -70,6 +70,8 @@ type leader struct {
 	index         indexAccount
 	sweeper       registry.Sweeper
 	nextSweepTime time.Duration
+	// wildcardSearches get every evaluated entry.
+	wildcardSearches []*registry.WildcardSearch
 }
 
 // pendingProposal is a proposal under construction.
@@ -326,6 +328,9 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
 	proposal.decoded = append(proposal.decoded, entry)
 	l.index.recordEntry(entry)
+	for _, search := range l.wildcardSearches {
+		search.AddEntry(entry)
+	}
 	l.overlay.Add(entry, storepb.EstimateMemoryBytes(entry))
 	return outcome, nil
 }

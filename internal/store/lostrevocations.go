@@ -54,7 +54,7 @@ func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevoc
 		outcome, row, err = registry.MergeRevocations(reader, environment, request, copyName)
 		return outcome, err
 	}
-	if _, err := s.Submit(ctx, request.GetShard(), task); err != nil {
+	if err := s.submitLostRevocations(ctx, request, task); err != nil {
 		return nil, err
 	}
 	return row, nil

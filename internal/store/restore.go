@@ -151,9 +151,14 @@ func (s *restoreApplyService) ApplyLostRevocations(ctx context.Context, request 
 	if err != nil {
 		return nil, err
 	}
-	return submitRestoreCall(ctx, s.store, task, request, func(reader registry.Reader, environment registry.Environment, request *nodepb.ApplyLostRevocationsRequest) (registry.RestoreOutcome, error) {
+	call := &restoreCall{store: s.store}
+	addRestoreTask(call, task, request, func(reader registry.Reader, environment registry.Environment, request *nodepb.ApplyLostRevocationsRequest) (registry.RestoreOutcome, error) {
 		return registry.ApplyLostRevocations(reader, environment, request, copyName)
 	})
+	if err := s.store.submitLostRevocations(ctx, request, call.tasks[0]); err != nil {
+		return nil, err
+	}
+	return call.response, nil
 }
 
 func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {

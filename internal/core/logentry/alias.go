@@ -13,6 +13,9 @@ const FormatLevel = IssuanceHoldFormatLevel
 // IssuanceHoldFormatLevel is the first FormatLevel with KindIssuanceHolds.
 const IssuanceHoldFormatLevel = 3
 
+// WildcardFormatLevel is the first FormatLevel whose stores enforce the revocation of a wildcard ID.
+const WildcardFormatLevel = 3
+
 // PrefixTimeFormatLevel is the first FormatLevel whose gateways can report the earliest commit time of a prefix revocation.
 const PrefixTimeFormatLevel = 2
 

@@ -29,6 +29,8 @@ type Environment struct {
 	Quota  Quota
 	// HoldsIssuances makes a prefix revocation start a hold, which only EndIssuanceHold ends early.
 	HoldsIssuances bool
+	// WildcardSearch is the result of NewWildcardSearch for a request with lost revocations.
+	WildcardSearch *WildcardSearch
 }
 
 // getClockTime returns the time that decides expiries and lifetimes, as it does in a check.
@@ -47,6 +49,8 @@ type Outcome struct {
 	Results []*tessalyv1.WriteResult
 	// NeedsNoEntry is set for a refusal or a repeated request, which leave nothing in the history.
 	NeedsNoEntry bool
+	// NeedsRepeat is set if a request with lost revocations must be evaluated again after this entry.
+	NeedsRepeat bool
 	// AdmittedIndexBytes is the value of that field of Quota for the request's next part.
 	AdmittedIndexBytes int64
 }

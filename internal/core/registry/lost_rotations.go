@@ -98,7 +98,7 @@ func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *loge
 		return false, err
 	}
 	old := r.getTokenRecord(oldID)
-	if old == nil || id.Slot() != oldID.Slot() || id.Expiry() <= r.getWatermark() || r.getMarker(id) != nil || r.isDigestRevoked(id) {
+	if old == nil || id.Slot() != oldID.Slot() || id.Expiry() <= r.getWatermark() || r.getMarker(id) != nil || r.isDigestRevoked(id, old.account) {
 		return false, nil
 	}
 	// The token may have expired since its rotation.

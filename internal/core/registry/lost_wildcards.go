@@ -7,59 +7,99 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 )
 
-// No gateway searches for the tokens of a wildcard ID whose revocation a recovery had lost, so the shard does when it takes that back.
+// maxWildcardMatchesPerEntry bounds an entry's size and the time of its evaluation. A writer can issue any number of IDs with one digest.
+const maxWildcardMatchesPerEntry = 1000
 
-func (r *restorer) recordReappliedID(id token.ID) {
-	if !id.IsWildcardID() {
-		return
-	}
-	if r.reappliedDigests == nil {
-		r.reappliedDigests = map[token.Digest]bool{}
-	}
-	r.reappliedDigests[id.Digest()] = true
+// WildcardSearch finds the native tokens of the wildcard IDs among one request's lost revocations. No gateway does that, so the
+// shard revokes them, and only then takes back the wildcard ID, which no vault copy would send again.
+//
+// The leader passes it to each evaluation of the request as Environment.WildcardSearch, and discards it after any failure.
+type WildcardSearch struct {
+	// prefixesByDigest has the revoker prefixes of each wildcard ID that the shard lacks. It does not change.
+	prefixesByDigest map[token.Digest][]string
+	// pendingIDs may name tokens that are still to be revoked.
+	pendingIDs []token.ID
+	// omittedDigests have a token outside the range of the request's job.
+	omittedDigests map[token.Digest]bool
 }
 
-// omitWildcardsOutsideRange leaves a wildcard ID to a job of its token's range. No copy sends a row that the shard has.
-func (r *restorer) omitWildcardsOutsideRange(revocations []lostRevocation, names NameRange) []lostRevocation {
-	digests, omitted := map[token.Digest]bool{}, map[token.ID]bool{}
+// NewWildcardSearch returns nil if rows has no wildcard ID that the shard lacks.
+func NewWildcardSearch(reader Reader, rows []*logentry.Row) (search *WildcardSearch, err error) {
+	revocations, _ := decodeLostRevocations(rows) // The evaluation reports the error.
+	t, prefixesByDigest := transaction{reader: reader}, map[token.Digest][]string{}
 	for _, revocation := range revocations {
-		if id := revocation.key.TokenID; id.IsWildcardID() {
-			digests[id.Digest()] = true
+		if id := revocation.key.TokenID; revocation.isWildcard() {
+			if _, isMissing := t.mergeWildcardPrefixes(id, revocation.revokerPrefixes); isMissing {
+				prefixesByDigest[id.Digest()] = revocation.revokerPrefixes
+			}
 		}
 	}
-	for _, record := range r.findUnrevokedNativeTokens(digests) {
-		if !names.Contains(record.account) {
-			omitted[record.id.Digest().BuildWildcardID()] = true
-		}
+	if len(prefixesByDigest) > 0 {
+		search = &WildcardSearch{prefixesByDigest: prefixesByDigest, omittedDigests: map[token.Digest]bool{}}
 	}
-	return slices.DeleteFunc(revocations, func(revocation lostRevocation) bool { return omitted[revocation.key.TokenID] })
+	return search, t.err
 }
 
-func (r *restorer) revokeTokensOfReappliedDigests() {
-	for _, record := range r.findUnrevokedNativeTokens(r.reappliedDigests) {
-		if firstMutation := len(r.mutations); r.mutationBytes < maxMutationBytes {
-			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &logentry.RevocationRow{Sequence: r.Sequence})
+// ScanMarkers reads every marker, so it must not run on the write path. It may run concurrently with the other methods.
+func (s *WildcardSearch) ScanMarkers(reader Reader) (matches []token.ID, err error) {
+	t := transaction{reader: reader}
+	t.scanRows(logentry.SingletonKey(logentry.KindTokenMarker), logentry.SingletonKey(logentry.KindTokenMarker+1), func(key, _ []byte) bool {
+		matches = s.appendIfMatching(matches, t.parseKey(key).TokenID)
+		return true
+	})
+	return matches, t.err
+}
+
+// AddMatches takes the result of ScanMarkers.
+func (s *WildcardSearch) AddMatches(matches []token.ID) {
+	s.pendingIDs = append(s.pendingIDs, matches...)
+}
+
+// AddEntry takes each entry that the reader of ScanMarkers may lack, up to the request's last.
+func (s *WildcardSearch) AddEntry(entry *logentry.Entry) {
+	for _, mutation := range entry.GetMutations() {
+		if key, _ := logentry.ParseKey(mutation.GetKey()); key.Kind == logentry.KindToken { // An evaluation has built the key.
+			s.pendingIDs = s.appendIfMatching(s.pendingIDs, key.TokenID)
+		}
+	}
+}
+
+func (s *WildcardSearch) appendIfMatching(ids []token.ID, id token.ID) []token.ID {
+	if _, isSearched := s.prefixesByDigest[id.Digest()]; isSearched {
+		return append(ids, id)
+	}
+	return ids
+}
+
+func (l lostRevocation) isWildcard() bool {
+	return l.key.Kind == logentry.KindTokenRevocation && l.key.TokenID.IsWildcardID()
+}
+
+// revokeWildcardMatches revokes the search's next tokens in names. With needsRepeat, the entry must take back no row.
+func (r *restorer) revokeWildcardMatches(names NameRange) (needsRepeat bool) {
+	search := r.WildcardSearch
+	if search == nil {
+		return false
+	}
+	count := min(len(search.pendingIDs), maxWildcardMatchesPerEntry)
+	for _, id := range search.pendingIDs[:count] {
+		switch record, firstMutation := r.getTokenRecord(id), len(r.mutations); {
+		case record == nil || record.row.GetImported() || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
+		case !isUnderRevokerPrefixes(record.account, search.prefixesByDigest[id.Digest()]):
+		case !names.Contains(record.account):
+			search.omittedDigests[id.Digest()] = true
+		default:
+			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: r.Sequence})
 			r.recordOperation(record.account, firstMutation)
 		}
 	}
+	search.pendingIDs = search.pendingIDs[count:]
+	return len(search.pendingIDs) > 0
 }
 
-// findUnrevokedNativeTokens reads every marker, unless digests is empty.
-func (r *restorer) findUnrevokedNativeTokens(digests map[token.Digest]bool) (records []*tokenRecord) {
-	if len(digests) == 0 {
-		return nil
-	}
-	var ids []token.ID
-	r.scanRows(logentry.SingletonKey(logentry.KindTokenMarker), logentry.SingletonKey(logentry.KindTokenMarker+1), func(key, _ []byte) bool {
-		if id := r.parseKey(key).TokenID; digests[id.Digest()] {
-			ids = append(ids, id)
-		}
-		return true
+// omitWildcardsOutsideRange leaves a wildcard ID to a job of its token's range.
+func (r *restorer) omitWildcardsOutsideRange(revocations []lostRevocation) []lostRevocation {
+	return slices.DeleteFunc(revocations, func(revocation lostRevocation) bool {
+		return r.WildcardSearch != nil && revocation.isWildcard() && r.WildcardSearch.omittedDigests[revocation.key.TokenID.Digest()]
 	})
-	for _, id := range ids {
-		if record := r.getTokenRecord(id); record != nil && !record.row.GetImported() && id.Expiry() > r.getWatermark() && !r.isIDRevoked(id) {
-			records = append(records, record)
-		}
-	}
-	return records
 }

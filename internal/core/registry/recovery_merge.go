@@ -34,6 +34,9 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 	if !MayCopyMerge(row, copyName) {
 		return Outcome{NeedsNoEntry: true}, row, r.requireNoneMissing(revocations, row, copyName)
 	}
+	if r.revokeWildcardMatches(NameRange{}) {
+		return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsRepeat: true}, row, r.err
+	}
 	previous := proto.CloneOf(row)
 	for _, rotation := range request.GetRotations() {
 		isApplied, err := r.reapplyRotation(rotation, row)
@@ -51,7 +54,6 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 			row.Trusted = false
 		}
 	}
-	r.revokeTokensOfReappliedDigests()
 	if request.GetComplete() && copyName == "" {
 		confirmVoter(row, request.GetStoreId(), request.GetReplicaEnd())
 	} else if request.GetComplete() {

@@ -26,7 +26,7 @@ func (f *fixture) startEpoch(row *logentry.RecoveryRow) {
 
 func (f *fixture) mergeRevocations(copyName string, request *nodepb.MergeRevocationsRequest) *logentry.RecoveryRow {
 	request.Epoch, request.VaultCopies = testEpoch, vaultCopies
-	outcome, row, err := registry.MergeRevocations(f, f.GetEnvironment(), request, copyName)
+	outcome, row, err := registry.MergeRevocations(f, f.searchWildcards(request.GetRevocations()), request, copyName)
 	require.NoError(f.t, err)
 	f.Commit(outcome.Mutations)
 	return row

@@ -297,7 +297,7 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
 	target := action.GetRow()
-	if !a.isIssuedTo(record.id, record.uid) || !target.GetImported() && a.isDigestRevoked(record.id) {
+	if !a.isIssuedTo(record.id, record.uid) || !target.GetImported() && a.isDigestRevoked(record.id, record.account) {
 		a.report.TokensSkipped++
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -92,8 +91,6 @@ type restorer struct {
 	transaction
 	Environment
 	operations []*logentry.OperationRecord
-	// reappliedDigests has those of the wildcard IDs whose lost revocations were written.
-	reappliedDigests map[token.Digest]bool
 }
 
 func newRestorer(reader Reader, environment Environment) *restorer {

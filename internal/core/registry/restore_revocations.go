@@ -23,8 +23,9 @@ var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
-	// commitTime is that of logentry.RevocationRow.
-	commitTime int64
+	// commitTime and revokerPrefixes are those of logentry.RevocationRow.
+	commitTime      int64
+	revokerPrefixes []string
 	// secretID is the value of a KindSecretID row, which has no sequence.
 	secretID token.ID
 }
@@ -47,22 +48,36 @@ func ApplyLostRevocations(reader Reader, environment Environment, request *nodep
 	if rejection != nil {
 		return r.buildOutcome(rejection, job)
 	}
-	for _, revocation := range revocations {
+	revocableNames := getFenceRange(fence)
+	if r.isCopyPending(copyName) {
+		revocableNames = NameRange{}
+	}
+	if r.revokeWildcardMatches(revocableNames) {
+		outcome, err := r.buildOutcome(nil, job)
+		outcome.NeedsRepeat = true
+		return outcome, err
+	}
+	for _, revocation := range r.omitWildcardsOutsideRange(revocations) {
 		if r.applyLostRow(revocation) {
 			getReport(job).RevocationsReapplied++
 		}
 	}
-	if r.revokeTokensOfReappliedDigests(); len(r.mutations) > 0 {
+	if len(r.mutations) > 0 {
 		r.putJob(job)
 	}
 	return r.buildOutcome(nil, job)
 }
 
+// isCopyPending reports whether MergeRevocations would take revocations from a vault copy.
+func (r *restorer) isCopyPending(copyName string) bool {
+	recovery := r.getRecovery()
+	return recovery.GetEpoch() != 0 && MayCopyMerge(recovery, copyName)
+}
+
 // selectJobRevocations returns the rows that a job may write. It rejects a missing revocation of a prefix that the range
 // holds only in part, without which the job could make a revoked token valid.
 func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *logentry.RestoreFence, copyName string) (selected []lostRevocation, err error) {
-	recovery, names := r.getRecovery(), getFenceRange(fence)
-	isCopyPending := recovery.GetEpoch() != 0 && MayCopyMerge(recovery, copyName)
+	recovery, names, isCopyPending := r.getRecovery(), getFenceRange(fence), r.isCopyPending(copyName)
 	for index, revocation := range revocations {
 		kind, isSelected := revocation.key.Kind, true
 		switch {
@@ -84,9 +99,6 @@ func (r *restorer) selectJobRevocations(revocations []lostRevocation, fence *log
 		if isSelected {
 			selected = append(selected, revocation)
 		}
-	}
-	if !isCopyPending {
-		selected = r.omitWildcardsOutsideRange(selected, names)
 	}
 	return selected, nil
 }
@@ -142,7 +154,7 @@ func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 	}
 	var value logentry.RevocationRow
 	err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key))
-	return lostRevocation{key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime()}, err
+	return lostRevocation{key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime(), revokerPrefixes: value.GetRevokerPrefixes()}, err
 }
 
 func validateRevocationKey(key logentry.Key) error {
@@ -163,7 +175,11 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	kind, row := revocation.key.Kind, revocation.buildRow()
 	if kind == logentry.KindTokenRevocation {
 		id := revocation.key.TokenID
-		if id.Expiry() <= r.getWatermark() || r.isIDRevoked(id) {
+		isMissing := id.Expiry() > r.getWatermark() && !r.isIDRevoked(id)
+		if id.IsWildcardID() {
+			row.RevokerPrefixes, isMissing = r.mergeWildcardPrefixes(id, revocation.revokerPrefixes)
+		}
+		if !isMissing {
 			return ""
 		}
 		marker := r.getMarker(id)
@@ -174,7 +190,6 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		}
 		row.Reapplied = true
 		r.putRow(logentry.IDKey(kind, id), row)
-		r.recordReappliedID(id)
 		return marker.GetAccount()
 	}
 	name = string(revocation.key.Name)
@@ -219,6 +234,7 @@ func (r *restorer) revokeLaterTokens(name string, revokedThrough uint64) {
 		if record.row.GetCreatedSequence() > revokedThrough && record.id.Expiry() > r.getWatermark() && !r.isIDRevoked(record.id) {
 			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &logentry.RevocationRow{Sequence: r.Sequence})
 		}
-		return r.mutationBytes < maxMutationBytes
+		// The encoding adds a quarter to such small rows. The remaining tokens are invalid with and without the account's row.
+		return r.mutationBytes < maxMutationBytes/2
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func (f *fixture) applyLostRevocations(jobID string, rows ...*logentry.Row) *nodepb.RestoreJobsResponse {
-	return f.commitRestoreCall(registry.ApplyLostRevocations(f, f.GetEnvironment(), &nodepb.ApplyLostRevocationsRequest{JobId: jobID, Revocations: rows}, "a"))
+	return f.commitRestoreCall(registry.ApplyLostRevocations(f, f.searchWildcards(rows), &nodepb.ApplyLostRevocationsRequest{JobId: jobID, Revocations: rows}, "a"))
 }
 
 func listRevocationRows(rows registrytest.Rows) (revocations []*logentry.Row) {

@@ -3,7 +3,6 @@ package registry
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -30,10 +29,8 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	if err := cmp.Or(e.access.RequireAny(PermissionRevoke), e.checkNotImported(id)); err != nil {
 		return effect{}, err
 	}
-	if id.IsWildcardID() && e.access.AllowsAll(PermissionRevoke) {
-		// The quota was charged for the secret's tombstone, which precedes this.
-		e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, id))
-		return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
+	if id.IsWildcardID() {
+		return e.revokeWildcardID(id), nil
 	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
@@ -67,12 +64,6 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	return committed, nil
 }
 
-// isDigestRevoked reports whether the shard may no longer create a native token with the ID, by any kind of write. The gateway that
-// revokes a wildcard ID then revokes the existing tokens by their IDs. See journal/bug-native-token-revoked-by-digest.md.
-func (t *transaction) isDigestRevoked(id token.ID) bool {
-	return t.isIDRevoked(id.Digest().BuildWildcardID())
-}
-
 // listRevokerPrefixes returns logentry.RevocationRow.revoker_prefixes for the principal's revocation of an ID, whose marker may be nil.
 func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarkerRow) []string {
 	if marker.GetAccount() != "" || e.access.AllowsAll(PermissionRevoke) {
@@ -90,7 +81,7 @@ func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarke
 func (e *evaluator) findUnauthorizedRevocation(id token.ID, name string) uint64 {
 	var row logentry.RevocationRow
 	e.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &row)
-	if prefixes := row.GetRevokerPrefixes(); len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+	if isUnderRevokerPrefixes(name, row.GetRevokerPrefixes()) {
 		return 0
 	}
 	// This row hides an authorized revocation that a recovery has lost. One without a prefix has left a KindSecretID row, and one

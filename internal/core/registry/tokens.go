@@ -24,7 +24,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err := checkAccountScopes(name, account.row, request.GetScopes()); err != nil {
 		return effect{}, err
 	}
-	id, err := e.checkNewID("token_id", request.GetTokenId())
+	id, err := e.checkNewID(name, "token_id", request.GetTokenId())
 	if err != nil {
 		return effect{}, err
 	}
@@ -76,7 +76,7 @@ func (e *evaluator) checkIssuable(name string, account *cachedAccount, tokenScop
 }
 
 // checkNewID checks that an ID is unused and has an allowed expiry.
-func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
+func (e *evaluator) checkNewID(account, field, idText string) (token.ID, error) {
 	id, err := ParseTokenID(field, idText)
 	if err != nil {
 		return id, err
@@ -91,7 +91,7 @@ func (e *evaluator) checkNewID(field, idText string) (token.ID, error) {
 		return id, newArgumentError("%s=%s expired at %s, before the expiry watermark", field, idText, id.Expiry().Time().Format(time.RFC3339))
 	}
 	switch marker := e.getMarker(id); {
-	case marker == nil && !e.isDigestRevoked(id):
+	case marker == nil && !e.isDigestRevoked(id, account):
 		return id, nil
 	case marker.GetAccount() == "":
 		return id, newPreconditionError("%s=%s was revoked before it was issued", field, idText)
@@ -166,7 +166,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {
 		return effect{}, err
 	}
-	id, err := e.checkNewID("new_token_id", request.GetNewTokenId())
+	id, err := e.checkNewID(old.account, "new_token_id", request.GetNewTokenId())
 	if err != nil {
 		return effect{}, err
 	}

@@ -56,6 +56,13 @@ func (o *Overlay) Add(entry *logentry.Entry, byteCount int) {
 	o.peakRowCount = max(o.peakRowCount, len(o.rows))
 }
 
+// VisitEntries visits the entries that are still held, in order.
+func (o *Overlay) VisitEntries(visit func(*logentry.Entry)) {
+	for _, held := range o.entries {
+		visit(held.entry)
+	}
+}
+
 // RemoveApplied drops the entries through sequence. Every base passed to NewReader afterwards must
 // contain them.
 func (o *Overlay) RemoveApplied(sequence uint64) {

@@ -1,0 +1,52 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+// isDigestRevoked reports whether the shard may no longer create a native token with the ID on an account, by any kind of write. The
+// gateway that revokes a wildcard ID then revokes the existing tokens by their IDs. See journal/bug-native-token-revoked-by-digest.md.
+func (t *transaction) isDigestRevoked(id token.ID, account string) bool {
+	key := logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID())
+	value, found := t.getValue(key)
+	if !found {
+		return false
+	}
+	var row logentry.RevocationRow
+	t.decodeRow(key, value, &row)
+	return isUnderRevokerPrefixes(account, row.GetRevokerPrefixes())
+}
+
+// isUnderRevokerPrefixes takes logentry.RevocationRow.revoker_prefixes, which covers every name if it is empty.
+func isUnderRevokerPrefixes(name string, prefixes []string) bool {
+	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// mergeWildcardPrefixes returns the revoker prefixes of a wildcard ID after a further revocation, and whether its row lacks any of them.
+func (t *transaction) mergeWildcardPrefixes(id token.ID, prefixes []string) (merged []string, isMissing bool) {
+	var earlier logentry.RevocationRow
+	found := t.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &earlier)
+	if found && len(earlier.GetRevokerPrefixes()) == 0 {
+		return nil, false
+	} else if len(prefixes) == 0 {
+		return nil, true
+	}
+	merged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.GetRevokerPrefixes(), prefixes))))
+	return merged, len(merged) > len(earlier.GetRevokerPrefixes())
+}
+
+// revokeWildcardID charges no quota: the secret has an alias, or a tombstone for which that was charged.
+func (e *evaluator) revokeWildcardID(id token.ID) effect {
+	var prefixes []string
+	if !e.access.AllowsAll(PermissionRevoke) {
+		prefixes = e.access.prefixes[PermissionRevoke]
+	}
+	if merged, isMissing := e.mergeWildcardPrefixes(id, prefixes); isMissing {
+		e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: merged})
+	}
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}
+}
