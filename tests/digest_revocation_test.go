@@ -111,3 +111,70 @@ func TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater(t *testi
 		}
 	}
 }
+
+func TestBatchWithARevocationByDigestKeepsItsOrderAndItsResults(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	issued := c.createAccountWithToken(ledgerAccount)
+	revocation := client.RevokeImportedToken{SHA256: client.ComputeSHA256(issued.Token)}
+	_, err := callUntilAnswered(c, func() ([]client.BatchResult, error) {
+		return c.operator.WriteBatch(c.ctx, []client.Operation{client.RotateToken{TokenID: issued.TokenID, TTL: time.Hour}, revocation})
+	})
+	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+	c.requireValid(issued.Token)
+	for range 2 {
+		results, err := c.operator.WriteBatch(c.ctx, []client.Operation{revocation, client.DeleteToken{TokenID: issued.TokenID}}, client.WithRequestID("request"))
+		require.NoError(t, err)
+		require.Equal(t, issued.AccountUID, results[0].AccountUID)
+	}
+}
+
+func TestBlockedPrincipalCannotRevokeADeletedTokenByDigest(t *testing.T) {
+	c, scopes := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2}), []string{"tessaly:revoke"}
+	c.commitWrite(client.CreateAccount{Name: "admin", Scopes: scopes})
+	admin, deleted := c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes}), c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(c.commitWrite(client.DeleteToken{TokenID: deleted.TokenID}).CommitTime)
+	var job struct {
+		JobID string `json:"job_id"`
+	}
+	c.runner.decodeJSON(&job, exitSuccess, "restore", "open", "--prefix", "payments/", "--to", formatTime(deleted.CommitTime), "--block", "token:"+admin.TokenID, "--yes")
+	blocked := c.openAdminClient(admin.Token)
+	requireDenial := func() {
+		_, err := callUntilAnswered(c.testCluster, func() (client.WriteResult, error) {
+			return blocked.Write(c.ctx, client.RevokeImportedToken{SHA256: client.ComputeSHA256(deleted.Token)})
+		})
+		require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+	}
+	requireDenial()
+	// With a tombstone, the request goes on to the wildcard ID.
+	id, _ := token.IdentifySecret(deleted.Token)
+	c.commitWrite(client.RevokeToken{TokenID: id.Digest().ID().String()})
+	requireDenial()
+	c.runner.decodeJSON(new(restoreOutput), exitSuccess, "--timeout", "1m", "restore", "approve", job.JobID, "--wait")
+	c.requireValid(deleted.Token)
+}
+
+func TestVaultReportsADeletedTokenThatWasRevokedByDigest(t *testing.T) {
+	s := startReissueScenario(t, devcluster.Options{ShardCount: 2})
+	deleted, leaked, live := s.createAccountWithToken("app/deleted"), s.createAccountWithToken("app/leaked"), s.createAccountWithToken("app/live")
+	s.writeAsSuspect(client.DeleteToken{TokenID: deleted.TokenID})
+	s.writeAsSuspect(client.DeleteToken{TokenID: leaked.TokenID})
+	for _, issued := range []client.WriteResult{deleted, leaked, live} {
+		s.writeAsSuspect(client.RevokeImportedToken{SHA256: client.ComputeSHA256(issued.Token)})
+	}
+	s.revokeByDigest(leaked.Token)
+	s.waitForArchive(time.Now())
+
+	var plan struct {
+		TokensRecreated     int `json:"tokens_recreated"`
+		KeptRevocationCount int `json:"kept_revocation_count"`
+	}
+	s.runner.decodeJSON(&plan, exitSuccess, "restore", "plan", "--prefix", "app/", "--to", formatTime(live.CommitTime))
+	require.Zero(t, plan.TokensRecreated)
+	require.Equal(t, 3, plan.KeptRevocationCount)
+
+	s.listRevocations()
+	secrets := s.reissueTokens(exitSuccess)
+	require.Len(t, secrets, 2)
+	s.requireValid(secrets[deleted.TokenID].Token)
+	s.requireValid(secrets[live.TokenID].Token)
+}

@@ -13,17 +13,39 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 )
 
-// revokeNativeTokensAhead takes the secrets that have a tombstone. A batch with a rotation also takes those that have an alias, because
-// it must not rotate a token that it has revoked.
-func (c *writeCall) revokeNativeTokensAhead() error {
+// checkNativeTokenOrder rejects a batch that revokes a native token by its SHA-256 and also issues or rotates it, because that
+// revocation runs outside the batch's order.
+func (c *writeCall) checkNativeTokenOrder() error {
 	if len(c.secrets) == 0 {
 		return nil
 	}
-	hasRotation := slices.ContainsFunc(c.operations, func(operation *tessalyv1.Operation) bool { return operation.GetRotateToken() != nil })
-	searched := c.selectNativeSecrets(func(revocation *secretRevocation) bool {
-		return revocation.hasTombstone || hasRotation && revocation.hasAlias()
-	})
-	return c.revokeNativeTokens(c.selectNativeSecrets(func(revocation *secretRevocation) bool { return revocation.hasTombstone }), searched)
+	requestedIDs := mapRequestedIDs(c.selectNativeSecrets(func(*secretRevocation) bool { return true }))
+	for index, operation := range c.operations {
+		for _, text := range [...]string{operation.GetIssueToken().GetTokenId(), operation.GetRotateToken().GetTokenId(), operation.GetRotateToken().GetNewTokenId()} {
+			if text == "" {
+				continue
+			}
+			id, err := token.ParseID(text)
+			if requestedID, isRevoked := requestedIDs[id.Digest()]; err == nil && isRevoked && requestedID != text {
+				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+					"operations[%d]: the batch also revokes token_id=%s by imported_sha256, expected its revocation by token_id", index, id)
+			}
+		}
+	}
+	return nil
+}
+
+// mapRequestedIDs returns, by digest, the IDs that the request itself revokes.
+func mapRequestedIDs(secrets []*secretRevocation) map[token.Digest]string {
+	requestedIDs := make(map[token.Digest]string, len(secrets))
+	for _, revocation := range secrets {
+		requestedIDs[revocation.digestID.Digest()] = revocation.request.GetTokenId()
+	}
+	return requestedIDs
+}
+
+func (c *writeCall) revokeNativeTokensOfTombstones() error {
+	return c.revokeNativeTokens(c.selectNativeSecrets(func(revocation *secretRevocation) bool { return revocation.hasTombstone }))
 }
 
 // listRevokedAliases returns the secrets whose imported tokens the request has revoked, which shows that the principal may do so.
@@ -35,7 +57,7 @@ func (c *writeCall) listRevokedAliases(results []*tessalyv1.WriteResult) []*secr
 
 // revokeNativeTokensOfAliases follows the request's commit, so that no other shard delays the revocation of an imported token.
 func (c *writeCall) revokeNativeTokensOfAliases(secrets []*secretRevocation) {
-	err := c.revokeNativeTokens(secrets, secrets)
+	err := c.revokeNativeTokens(secrets)
 	for _, revocation := range secrets {
 		revocation.nativeErr = cmp.Or(revocation.nativeErr, err)
 	}
@@ -45,10 +67,10 @@ func (c *writeCall) selectNativeSecrets(isSelected func(*secretRevocation) bool)
 	return slices.DeleteFunc(slices.Clone(c.secrets), func(revocation *secretRevocation) bool { return !revocation.mayBeNative || !isSelected(revocation) })
 }
 
-// revokeNativeTokens revokes the wildcard IDs of blocked, and then the tokens that have a SHA-256 of searched, because the check of a
+// revokeNativeTokens revokes the wildcard IDs of the secrets, and then the tokens that have their SHA-256, because the check of a
 // native token reads neither a tombstone nor an alias. A failure affects only the operations that it concerns.
-func (c *writeCall) revokeNativeTokens(blocked, searched []*secretRevocation) error {
-	if len(searched) == 0 {
+func (c *writeCall) revokeNativeTokens(secrets []*secretRevocation) error {
+	if len(secrets) == 0 {
 		return nil
 	}
 	// A quarter of the timeout is left to the later writes.
@@ -58,13 +80,13 @@ func (c *writeCall) revokeNativeTokens(blocked, searched []*secretRevocation) er
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/4))
 		defer cancel()
 	}
-	c.revokeWildcardIDs(ctx, blocked)
+	c.revokeWildcardIDs(ctx, secrets)
 	byDigest := make(map[token.Digest][]*secretRevocation)
-	for _, revocation := range searched {
+	for _, revocation := range secrets {
 		digest := revocation.digestID.Digest()
 		byDigest[digest] = append(byDigest[digest], revocation)
 	}
-	ids := c.findNativeTokens(ctx, searched)
+	ids := c.findNativeTokens(ctx, secrets)
 	results, err := c.revokeIDs(ids...)
 	for position, result := range results {
 		for _, revocation := range byDigest[ids[position].Digest()] {
@@ -80,10 +102,7 @@ func (c *writeCall) revokeNativeTokens(blocked, searched []*secretRevocation) er
 
 // findNativeTokens omits the imported tokens, which the request itself revokes.
 func (c *writeCall) findNativeTokens(ctx context.Context, secrets []*secretRevocation) (ids []token.ID) {
-	requestedIDs, digests := make(map[token.Digest]string), listDigests(secrets)
-	for position, revocation := range secrets {
-		requestedIDs[digests[position]] = revocation.request.GetTokenId()
-	}
+	requestedIDs, digests := mapRequestedIDs(secrets), listDigests(secrets)
 	var passes []*digestPass
 	for _, target := range c.gateway.getShards() {
 		passes = append(passes, c.gateway.queueDigestSearch(target, digests))

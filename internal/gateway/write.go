@@ -85,7 +85,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokensAhead,
+	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokensOfTombstones,
 }
 
 func (c *writeCall) run() {
@@ -184,6 +184,9 @@ func (c *writeCall) resolveReferences() error {
 	}
 	c.secrets = revocations
 	unresolved, err := g.resolveSecrets(c.ctx, revocations)
+	if err == nil {
+		err = c.checkNativeTokenOrder()
+	}
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,9 @@ const (
 	maxRevocationPageRows  = 100_000
 
 	// The first byte of a page token is its phase, and the rest a history.RowHistory.Position.
-	phaseNames = 1
-	phaseIDs   = 2
+	phaseNames     = 1
+	phaseIDs       = 2
+	phaseWildcards = 3
 )
 
 // The values of vaultv1.RevokedRecord.SkipReason.
@@ -68,7 +69,7 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 }
 
 // revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
-// cover, in name order, and then the other tokens that it revoked by ID.
+// cover, in name order, then the other tokens that it revoked by ID, and then those that it revoked only by SHA-256.
 type revocationLister struct {
 	shard   *history.Shard
 	request *vaultv1.ListRevocationsRequest
@@ -103,8 +104,11 @@ func listRevocations(ctx context.Context, shard *history.Shard, request *vaultv1
 	if err == nil && phase == phaseNames {
 		err, after = l.listByName(ctx, after), nil
 	}
+	if err == nil && phase != phaseWildcards {
+		err, after = l.listByID(ctx, after), nil
+	}
 	if err == nil {
-		err = l.listByID(ctx, after)
+		err = l.listByWildcard(ctx, after)
 	}
 	if errors.Is(err, errPageFull) {
 		err = nil
@@ -207,7 +211,6 @@ func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
 
 func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history.Version) error {
 	key, err := logentry.ParseKey(revocation.Key)
-	// The list has the tombstone of a wildcard ID's secret.
 	if err != nil || key.TokenID.IsWildcardID() {
 		return err
 	}
@@ -329,7 +332,7 @@ func (l *revocationLister) findRevokedAccount(ctx context.Context, versions []*h
 	return account, nil
 }
 
-// addToken lists a token if it belongs to the phase: to phaseNames exactly if a listed revocation of a name covers it.
+// addToken lists a token in the first phase of which a listed revocation covers it.
 func (l *revocationLister) addToken(ctx context.Context, versions []*history.Version, phase byte) error {
 	// Only the document differs between the versions of a token.
 	newest := findValue(versions)
@@ -347,10 +350,14 @@ func (l *revocationLister) addToken(ctx context.Context, versions []*history.Ver
 		return nil
 	}
 	byID, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID))
+	if err != nil || phase == phaseWildcards && slices.ContainsFunc(byID, l.isSuspect) {
+		return err
+	}
+	byWildcard, err := l.listCoveringWildcards(ctx, key, &row)
 	if err != nil {
 		return err
 	}
-	revocation, hasOther := l.selectRevocation(append(covering, byID...))
+	revocation, hasOther := l.selectRevocation(slices.Concat(covering, byID, byWildcard))
 	if revocation == nil {
 		return nil
 	}

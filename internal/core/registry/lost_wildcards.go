@@ -85,7 +85,7 @@ func (r *restorer) revokeWildcardMatches(names NameRange) (needsRepeat bool) {
 	for _, id := range search.pendingIDs[:count] {
 		switch record, firstMutation := r.getTokenRecord(id), len(r.mutations); {
 		case record == nil || record.row.GetImported() || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
-		case !isUnderRevokerPrefixes(record.account, search.prefixesByDigest[id.Digest()]):
+		case !IsUnderRevokerPrefixes(record.account, search.prefixesByDigest[id.Digest()]):
 		case !names.Contains(record.account):
 			search.omittedDigests[id.Digest()] = true
 		default:

@@ -30,7 +30,12 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 		return effect{}, err
 	}
 	if id.IsWildcardID() {
-		return e.revokeWildcardID(id), nil
+		return e.revokeWildcardID(id)
+	}
+	if id.IsDigestID() {
+		if err := e.checkNotBlockedAnywhere(); err != nil {
+			return effect{}, err
+		}
 	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
@@ -81,7 +86,7 @@ func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarke
 func (e *evaluator) findUnauthorizedRevocation(id token.ID, name string) uint64 {
 	var row logentry.RevocationRow
 	e.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &row)
-	if isUnderRevokerPrefixes(name, row.GetRevokerPrefixes()) {
+	if IsUnderRevokerPrefixes(name, row.GetRevokerPrefixes()) {
 		return 0
 	}
 	// This row hides an authorized revocation that a recovery has lost. One without a prefix has left a KindSecretID row, and one

@@ -18,11 +18,11 @@ func (t *transaction) isDigestRevoked(id token.ID, account string) bool {
 	}
 	var row logentry.RevocationRow
 	t.decodeRow(key, value, &row)
-	return isUnderRevokerPrefixes(account, row.GetRevokerPrefixes())
+	return IsUnderRevokerPrefixes(account, row.GetRevokerPrefixes())
 }
 
-// isUnderRevokerPrefixes takes logentry.RevocationRow.revoker_prefixes, which covers every name if it is empty.
-func isUnderRevokerPrefixes(name string, prefixes []string) bool {
+// IsUnderRevokerPrefixes takes logentry.RevocationRow.revoker_prefixes, which covers every name if it is empty.
+func IsUnderRevokerPrefixes(name string, prefixes []string) bool {
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
@@ -40,13 +40,21 @@ func (t *transaction) mergeWildcardPrefixes(id token.ID, prefixes []string) (mer
 }
 
 // revokeWildcardID charges no quota: the secret has an alias, or a tombstone for which that was charged.
-func (e *evaluator) revokeWildcardID(id token.ID) effect {
+func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
+	if err := e.checkNotBlockedAnywhere(); err != nil {
+		return effect{}, err
+	}
 	var prefixes []string
 	if !e.access.AllowsAll(PermissionRevoke) {
 		prefixes = e.access.prefixes[PermissionRevoke]
 	}
-	if merged, isMissing := e.mergeWildcardPrefixes(id, prefixes); isMissing {
-		e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: merged})
-	}
-	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}
+	// A repeat is written too, so that the history has each revoker.
+	merged, _ := e.mergeWildcardPrefixes(id, prefixes)
+	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: merged})
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
+}
+
+// checkNotBlockedAnywhere is for a revocation whose token may have any name that the principal can revoke.
+func (e *evaluator) checkNotBlockedAnywhere() error {
+	return e.checkRangeNotBlocked(func(blocked NameRange) bool { return len(e.access.restrictRange(PermissionRevoke, blocked)) > 0 })
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 )
 
-// DigestSearch finds the existing tokens with any of several digests, whatever their expiry and slot, in one pass over an index.
+// DigestSearch finds the existing and the revoked tokens with any of several digests, whatever their expiry and slot, in one pass over an index.
 //
 // The low half of a tokenKey is digest + expiry*multiplier. Divided by the multiplier, it therefore exceeds the divided
 // digest by the expiry, which is below 2^32.
@@ -59,11 +59,11 @@ func (s *DigestSearch) ScanPartition() (hasMore bool) {
 func (s *DigestSearch) compareEntry(entry *tokenEntry, divided uint64) {
 	for _, digest := range s.candidates[uint32(divided>>32)] {
 		expiry := divided - s.divideLowHalf(digest[:])
-		if expiry > math.MaxUint32 || entry.flags&flagExists == 0 {
+		if expiry > math.MaxUint32 || entry.flags&flagMask == 0 {
 			continue
 		}
 		id := digest.BuildID(token.Slot(binary.LittleEndian.Uint16(entry.key[digestSize:])), token.Expiry(expiry))
-		if key, _ := s.index.tokens.encodeID(&id); key == entry.key {
+		if key, _ := s.index.tokens.encodeID(&id); key == entry.key && !id.IsDigestID() {
 			s.Matches = append(s.Matches, id)
 		}
 	}

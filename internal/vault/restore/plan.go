@@ -70,6 +70,9 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
 	p := &planner{comparison: c, request: request, plan: plan}
+	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.planChanges(ctx); err != nil {
 		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
 	}
@@ -82,7 +85,8 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 			plan.Changes.RevocationsReapplied++
 		}
 	}
-	plan.KeptRevocationCount, err = c.countRevocations(ctx)
+	keptCount, err := c.countRevocations(ctx)
+	plan.KeptRevocationCount += keptCount
 	return plan, err
 }
 
@@ -93,8 +97,9 @@ func newPlan() *vaultv1.RestorePlan {
 // planner adds the steps of one shard to a plan.
 type planner struct {
 	*comparison
-	request *vaultv1.PlanRestoreRequest
-	plan    *vaultv1.RestorePlan
+	request   *vaultv1.PlanRestoreRequest
+	plan      *vaultv1.RestorePlan
+	wildcards map[token.Digest]*logentry.RevocationRow
 }
 
 func (p *planner) planChanges(ctx context.Context) error {
@@ -134,6 +139,9 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(account.blockedUIDs, restoration.GetAccountUid()) {
 			return nil
 		}
+		if p.isRevokedByWildcard(account.name, s) {
+			return p.addSkippedToken(ctx, token.ID(s.message.GetRestoreToken().GetTokenId()))
+		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
 		s.addTo(p.plan.GetChanges())
 		return nil
@@ -153,6 +161,26 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 			addAdminAccounts(p.plan, 1, account.name)
 		}
 	}
+	return nil
+}
+
+// isRevokedByWildcard reports whether the live cluster will skip the step, because its token is deleted and revoked by its SHA-256.
+func (p *planner) isRevokedByWildcard(name string, s step) bool {
+	restoration := s.message.GetRestoreToken()
+	if restoration == nil || s.isLiveToken || restoration.GetRow().GetImported() {
+		return false
+	}
+	wildcard := p.wildcards[token.ID(restoration.GetTokenId()).Digest()]
+	return wildcard != nil && registry.IsUnderRevokerPrefixes(name, wildcard.GetRevokerPrefixes())
+}
+
+// addSkippedToken also counts the token's revocation, unless one of its ID is there for countRevocations.
+func (p *planner) addSkippedToken(ctx context.Context, id token.ID) error {
+	p.plan.Changes.TokensSkipped++
+	for _, err := range p.shard.ScanKeyHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, id)) {
+		return err
+	}
+	p.plan.KeptRevocationCount++
 	return nil
 }
 

@@ -1,0 +1,65 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+// listByWildcard lists the tokens that were deleted when the principal revoked their SHA-256, so that no revocation names their IDs.
+func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) error {
+	wildcards, err := l.shard.LoadWildcards(ctx)
+	if len(wildcards) == 0 {
+		return err
+	}
+	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
+		var key logentry.Key
+		if err == nil {
+			key, err = logentry.ParseKey(row.Versions[0].Key)
+		}
+		if err == nil && wildcards[key.TokenID.Digest()] != nil {
+			err = l.addTokenOfWildcard(ctx, key.TokenID)
+		}
+		if err == nil {
+			err = l.finishRow(phaseWildcards, row.Position)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *revocationLister) addTokenOfWildcard(ctx context.Context, id token.ID) error {
+	marker, err := l.shard.FindMarker(ctx, id)
+	if err != nil || marker.GetAccount() == "" {
+		return err
+	}
+	versions, err := l.readHistory(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
+	if err != nil {
+		return err
+	}
+	return l.addToken(ctx, versions, phaseWildcards)
+}
+
+// listCoveringWildcards returns the revocations of a wildcard ID that cover the token with a key and a row.
+func (l *revocationLister) listCoveringWildcards(ctx context.Context, key logentry.Key, row *logentry.TokenRow) (covering []*history.Version, err error) {
+	if row.GetImported() {
+		return nil, nil
+	}
+	versions, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID.Digest().BuildWildcardID()))
+	for _, version := range versions {
+		var wildcard logentry.RevocationRow
+		if err := wildcard.UnmarshalVT(version.Value); err != nil {
+			return nil, fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
+		}
+		if registry.IsUnderRevokerPrefixes(string(key.Name), wildcard.GetRevokerPrefixes()) {
+			covering = append(covering, version)
+		}
+	}
+	return covering, err
+}

@@ -1,0 +1,14 @@
+# A revocation by SHA-256 bypassed rules of a revocation by ID
+
+**Found by** an independent model-run test of the clients, as regressions from [wildcard IDs](bug-native-token-revoked-by-digest.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A principal that a restore blocked revoked the job's deleted tokens for good. | A wildcard ID names no account, so no block applied. | It and the tombstone are denied if a block overlaps any name that the principal can revoke. |
+| The plan counted such tokens as recreated, and `vault revocations` omitted them. | Both knew only revocations by name and ID. | Both match wildcards to tokens. Another principal's wildcard also keeps a token from being reissued. |
+| In a batch, the revocation preceded an earlier rotation of its token. | It runs outside the request, which has no part for the token's shard. | A batch that also issues or rotates that token is rejected. Its caller has the ID. |
+| The repeat of a batch that also deleted the token had no `account_uid`. | The search found only existing tokens. | It finds revoked ones too. |
+
+**Tests.** `TestBlockedPrincipalCannotRevokeADeletedTokenByDigest`, `TestVaultReportsADeletedTokenThatWasRevokedByDigest` and `TestBatchWithARevocationByDigestKeepsItsOrderAndItsResults`, on processes.
+
+**Cost.** A blocked principal can revoke no never-imported secret, and its revocation of an imported one outside the range takes effect but is `UNAVAILABLE`. Once a shard has a wildcard, `vault revocations` reads all of its markers.
