@@ -88,7 +88,7 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 		describeRequiredStops(plan.UnreachableNodes), len(result.Shards), result.countContradicted()); err != nil {
 		return err
 	}
-	request.ValidateOnly = false
+	request.ValidateOnly, request.PlanTopologyVersion = false, plan.TopologyVersion
 	started, err := cluster.ForceVerification(ctx, request)
 	if err != nil {
 		return err

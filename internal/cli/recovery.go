@@ -123,6 +123,7 @@ func runRecoveryStart(ctx context.Context, app *application, request *tessalyv1.
 		}
 		if !isDryRun {
 			request.ValidateOnly, request.ConfirmedShards = false, convertAll(plan.Shards, (*tessalyv1.LostShard).GetShard)
+			request.PlanTopologyVersion = plan.TopologyVersion
 			if err := app.confirm(ctx, "%sAbandon the history of shards %v on the lost stores (unreachable now: %s)? Acknowledged writes may be lost.",
 				describeRequiredStops(plan.UnreachableNodes), request.ConfirmedShards, cmp.Or(strings.Join(plan.UnreachableNodes, ", "), "none")); err != nil {
 				return err

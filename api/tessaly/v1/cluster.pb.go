@@ -1257,8 +1257,11 @@ type ForceVerificationRequest struct {
 	WithoutVault bool `protobuf:"varint,6,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
 	// The operator has ended the process of each unreachable store that holds a reachable store's seal.
 	WitnessStopped bool `protobuf:"varint,7,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The topology_version of the plan that the operator saw. The call skips each group that has had a recovery since,
+	// so a repeat starts no second epoch.
+	PlanTopologyVersion *uint64 `protobuf:"varint,8,opt,name=plan_topology_version,json=planTopologyVersion,proto3,oneof" json:"plan_topology_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ForceVerificationRequest) Reset() {
@@ -1340,6 +1343,13 @@ func (x *ForceVerificationRequest) GetWitnessStopped() bool {
 	return false
 }
 
+func (x *ForceVerificationRequest) GetPlanTopologyVersion() uint64 {
+	if x != nil && x.PlanTopologyVersion != nil {
+		return *x.PlanTopologyVersion
+	}
+	return 0
+}
+
 type ForceVerificationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups that waited. Group 0 is the metadata group, and shard s is group s+1.
@@ -1349,9 +1359,11 @@ type ForceVerificationResponse struct {
 	// The cluster has a vault, but no reachable store knows what it has archived.
 	VaultUnknown bool `protobuf:"varint,4,opt,name=vault_unknown,json=vaultUnknown,proto3" json:"vault_unknown,omitempty"`
 	// For each group that stays without a quorum, the stores that it lacks.
-	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The version of the topology before the call.
+	TopologyVersion *uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForceVerificationResponse) Reset() {
@@ -1417,6 +1429,13 @@ func (x *ForceVerificationResponse) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *ForceVerificationResponse) GetTopologyVersion() uint64 {
+	if x != nil && x.TopologyVersion != nil {
+		return *x.TopologyVersion
+	}
+	return 0
 }
 
 type TrustedShard struct {
@@ -1594,7 +1613,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\x80\x02\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd3\x02\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
@@ -1605,13 +1624,17 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"all_stores\x18\x05 \x01(\bR\tallStores\x12#\n" +
 	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\x12'\n" +
-	"\x0fwitness_stopped\x18\a \x01(\bR\x0ewitnessStopped\"\xd3\x01\n" +
+	"\x0fwitness_stopped\x18\a \x01(\bR\x0ewitnessStopped\x127\n" +
+	"\x15plan_topology_version\x18\b \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01B\x18\n" +
+	"\x16_plan_topology_version\"\x98\x02\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12#\n" +
 	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x88\x01\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\x12.\n" +
+	"\x10topology_version\x18\x06 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01B\x13\n" +
+	"\x11_topology_version\"\x88\x01\n" +
 	"\fTrustedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12'\n" +
@@ -1702,6 +1725,8 @@ func file_api_tessaly_v1_cluster_proto_init() {
 	if File_api_tessaly_v1_cluster_proto != nil {
 		return
 	}
+	file_api_tessaly_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_tessaly_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

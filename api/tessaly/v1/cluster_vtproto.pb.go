@@ -1159,6 +1159,11 @@ func (m *ForceVerificationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanTopologyVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PlanTopologyVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.WitnessStopped {
 		i--
 		if m.WitnessStopped {
@@ -1257,6 +1262,11 @@ func (m *ForceVerificationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TopologyVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TopologyVersion))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Problems) > 0 {
 		for iNdEx := len(m.Problems) - 1; iNdEx >= 0; iNdEx-- {
@@ -1858,6 +1868,9 @@ func (m *ForceVerificationRequest) SizeVT() (n int) {
 	if m.WitnessStopped {
 		n += 2
 	}
+	if m.PlanTopologyVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PlanTopologyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1895,6 +1908,9 @@ func (m *ForceVerificationResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TopologyVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TopologyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4772,6 +4788,26 @@ func (m *ForceVerificationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WitnessStopped = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanTopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlanTopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5017,6 +5053,26 @@ func (m *ForceVerificationResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problems = append(m.Problems, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8151,6 +8207,26 @@ func (m *ForceVerificationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WitnessStopped = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanTopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlanTopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8404,6 +8480,26 @@ func (m *ForceVerificationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Problems = append(m.Problems, stringValue)
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

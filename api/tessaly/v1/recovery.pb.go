@@ -94,8 +94,11 @@ type StartRecoveryRequest struct {
 	ConfirmedShards []uint32 `protobuf:"varint,5,rep,packed,name=confirmed_shards,json=confirmedShards,proto3" json:"confirmed_shards,omitempty"`
 	// The operator has ended the process of each unreachable store that holds a reachable store's seal.
 	WitnessStopped bool `protobuf:"varint,10,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The topology_version of the plan that the operator saw. The call skips each group that has had a recovery since,
+	// so a repeat starts no second epoch.
+	PlanTopologyVersion *uint64 `protobuf:"varint,11,opt,name=plan_topology_version,json=planTopologyVersion,proto3,oneof" json:"plan_topology_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StartRecoveryRequest) Reset() {
@@ -170,6 +173,13 @@ func (x *StartRecoveryRequest) GetWitnessStopped() bool {
 	return false
 }
 
+func (x *StartRecoveryRequest) GetPlanTopologyVersion() uint64 {
+	if x != nil && x.PlanTopologyVersion != nil {
+		return *x.PlanTopologyVersion
+	}
+	return 0
+}
+
 type RecoveryPlan struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Shards       []*LostShard           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -177,9 +187,11 @@ type RecoveryPlan struct {
 	// The members that did not answer. They must never run again while cut off from the others.
 	UnreachableNodes []string `protobuf:"bytes,3,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The shards wait for a vault operator's approval.
-	AwaitsVault   bool `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsVault bool `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	// The version of the topology before the call. It is zero in a rebuild.
+	TopologyVersion *uint64 `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -238,6 +250,13 @@ func (x *RecoveryPlan) GetAwaitsVault() bool {
 		return x.AwaitsVault
 	}
 	return false
+}
+
+func (x *RecoveryPlan) GetTopologyVersion() uint64 {
+	if x != nil && x.TopologyVersion != nil {
+		return *x.TopologyVersion
+	}
+	return 0
 }
 
 type LostShard struct {
@@ -587,7 +606,7 @@ var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/tessaly/v1/recovery.proto\x12\n" +
-	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x02\n" +
+	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x03\n" +
 	"\x14StartRecoveryRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12K\n" +
@@ -596,15 +615,19 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12)\n" +
 	"\x10confirmed_shards\x18\x05 \x03(\rR\x0fconfirmedShards\x12'\n" +
 	"\x0fwitness_stopped\x18\n" +
-	" \x01(\bR\x0ewitnessStopped\x1a;\n" +
+	" \x01(\bR\x0ewitnessStopped\x127\n" +
+	"\x15plan_topology_version\x18\v \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01\x1a;\n" +
 	"\rNewNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x18\n" +
+	"\x16_plan_topology_version\"\xf7\x01\n" +
 	"\fRecoveryPlan\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.tessaly.v1.LostShardR\x06shards\x12#\n" +
 	"\rmetadata_lost\x18\x02 \x01(\bR\fmetadataLost\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12!\n" +
-	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault\"=\n" +
+	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault\x12.\n" +
+	"\x10topology_version\x18\x05 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01B\x13\n" +
+	"\x11_topology_version\"=\n" +
 	"\tLostShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\"\x14\n" +
@@ -700,6 +723,8 @@ func file_api_tessaly_v1_recovery_proto_init() {
 	if File_api_tessaly_v1_recovery_proto != nil {
 		return
 	}
+	file_api_tessaly_v1_recovery_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_tessaly_v1_recovery_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

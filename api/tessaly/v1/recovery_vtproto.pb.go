@@ -51,6 +51,11 @@ func (m *StartRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanTopologyVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PlanTopologyVersion))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.WitnessStopped {
 		i--
 		if m.WitnessStopped {
@@ -157,6 +162,11 @@ func (m *RecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TopologyVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TopologyVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AwaitsVault {
 		i--
@@ -560,6 +570,9 @@ func (m *StartRecoveryRequest) SizeVT() (n int) {
 	if m.WitnessStopped {
 		n += 2
 	}
+	if m.PlanTopologyVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PlanTopologyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -587,6 +600,9 @@ func (m *RecoveryPlan) SizeVT() (n int) {
 	}
 	if m.AwaitsVault {
 		n += 2
+	}
+	if m.TopologyVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TopologyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1031,6 +1047,26 @@ func (m *StartRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WitnessStopped = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanTopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlanTopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1188,6 +1224,26 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsVault = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2369,6 +2425,26 @@ func (m *StartRecoveryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WitnessStopped = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanTopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlanTopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2530,6 +2606,26 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsVault = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TopologyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

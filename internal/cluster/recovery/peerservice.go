@@ -32,12 +32,10 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		for group, placed := range placement.ListGroups(current) {
 			s.manager.retireReplica(uint32(group), placed)
 		}
-		response.ExpectsVault, response.Replicas = options.ExpectsVault, map[uint32]*nodepb.InspectedReplica{}
+		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
 		response.MergesRevocations, response.UnmergedShards = true, s.manager.describeUnmergedShards(current)
-		for _, replica := range options.Store.Host().Replicas() {
-			response.Replicas[replica.Group()] = replica.InspectWithLog()
-		}
+		response.Replicas = options.Store.Host().InspectGroups()
 	}
 	return response, nil
 }

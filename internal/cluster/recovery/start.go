@@ -33,6 +33,14 @@ type assessment struct {
 	decider    *nodepb.Node
 	plan       *tessalyv1.RecoveryPlan
 	lostGroups map[uint32]placement.LostGroup
+	// confirmedVersion is the topology version of the plan that the operator has confirmed, or nil.
+	confirmedVersion *uint64
+}
+
+// isRecoveredSincePlan reports whether the group's epoch started after the confirmed plan. A client repeats a slow call, and
+// the repeat must not judge the group that the first attempt is re-forming.
+func (a *assessment) isRecoveredSincePlan(placed *nodepb.GroupPlacement) bool {
+	return a.confirmedVersion != nil && placed.GetEpoch() > *a.confirmedVersion
 }
 
 func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRecoveryRequest, operator string) (*tessalyv1.RecoveryPlan, error) {
@@ -117,7 +125,7 @@ func listNames(nodes []*nodepb.Node) []string {
 }
 
 func (m *Manager) assessCluster(ctx context.Context, request *tessalyv1.StartRecoveryRequest) (*assessment, error) {
-	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), lostGroups: map[uint32]placement.LostGroup{}}
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), lostGroups: map[uint32]placement.LostGroup{}, confirmedVersion: request.PlanTopologyVersion}
 	inspect := m.inspectMembers
 	if a.topology == nil {
 		inspect = m.inspectEmptyCluster
@@ -165,11 +173,12 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 
 // findLostGroups selects the groups that lack a quorum, and the shards whose history a witness contradicts.
 func (a *assessment) findLostGroups(withoutVault bool, isContradicted func(shard uint32) bool) error {
-	a.plan.MetadataLost = a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
+	a.plan.TopologyVersion = new(a.topology.Version)
+	a.plan.MetadataLost = !a.isRecoveredSincePlan(a.topology.Metadata) && a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
 	needsVault := !withoutVault && slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
 	for shard, placed := range a.topology.Shards {
 		group := store.GetGroup(uint32(shard))
-		if !a.answers.isLost(group, placed, withoutVault) && !isContradicted(uint32(shard)) {
+		if a.isRecoveredSincePlan(placed) || !a.answers.isLost(group, placed, withoutVault) && !isContradicted(uint32(shard)) {
 			continue
 		}
 		survivor := a.answers.findSurvivor(group).GetNode()

@@ -26,7 +26,7 @@ const maxListedProblems = 8
 // history then reloads. Unlike a forced recovery it needs only two zones, and a quarantine ends by itself once the
 // absent voters have shown that the disks lacked no write.
 func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerificationRequest, operator string) (*tessalyv1.ForceVerificationResponse, error) {
-	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan)}
+	a := &assessment{topology: m.options.Topology.Get(), plan: new(tessalyv1.RecoveryPlan), confirmedVersion: request.PlanTopologyVersion}
 	if a.topology == nil {
 		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", m.options.Self.Name)
 	}
@@ -45,10 +45,13 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if err := m.inspectMembers(ctx, a, 0); err != nil {
 		return nil, err
 	}
-	response := &tessalyv1.ForceVerificationResponse{UnreachableNodes: a.plan.UnreachableNodes, VaultUnknown: a.answers.isVaultUnknown()}
+	response := &tessalyv1.ForceVerificationResponse{UnreachableNodes: a.plan.UnreachableNodes, VaultUnknown: a.answers.isVaultUnknown(), TopologyVersion: new(a.topology.Version)}
 	recovery := placement.Recovery{Reachable: a.members, Groups: map[uint32]placement.LostGroup{}, KeepsPlacement: true, StartedBy: operator}
 	for index, placed := range placement.ListGroups(a.topology) {
 		group := uint32(index)
+		if a.isRecoveredSincePlan(placed) {
+			continue
+		}
 		if !a.answers.awaitsTrust(group, placed, names) {
 			if problem := m.describeMissingTrust(a.answers, group, placed, names); problem != "" {
 				response.Problems = append(response.Problems, problem)
@@ -67,7 +70,8 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0, RequiresNewestLog: true,
 		}
 	}
-	if len(response.Groups) == 0 && len(response.Problems) > 0 {
+	// Every recovery includes the metadata group.
+	if len(response.Groups) == 0 && len(response.Problems) > 0 && !a.isRecoveredSincePlan(a.topology.Metadata) {
 		return nil, apierror.New(reasonPrecondition, "%d groups lack a quorum, and too few stores are reachable or named for any of them: %s. Start or name those stores, "+
 			"or force a recovery if they are lost", len(response.Problems), strings.Join(response.Problems[:min(len(response.Problems), maxListedProblems)], "; "))
 	} else if len(response.Groups) == 0 {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
@@ -19,6 +20,36 @@ const tailReadBytes = 4 << 20
 // NewEpochState returns the applied state from which an epoch continues.
 func NewEpochState(epoch uint64, voters []uint64) AppliedState {
 	return AppliedState{Index: epoch, Term: epoch, Configuration: Configuration{Voters: sortUnique(voters)}}
+}
+
+// stateReplacement describes the replica that ReplaceState has unregistered.
+type stateReplacement struct {
+	mutex sync.RWMutex
+	group uint32
+	// previous is nil unless ReplaceState is running.
+	previous *nodepb.InspectedReplica
+}
+
+func (s *stateReplacement) setPrevious(group uint32, previous *nodepb.InspectedReplica) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.group, s.previous = group, previous
+}
+
+// InspectGroups returns InspectWithLog of every replica, by group. A replica whose state is being replaced has its
+// previous description, because a recovery takes an omitted replica for a lost one. The caller must not modify a description.
+func (h *Host) InspectGroups() map[uint32]*nodepb.InspectedReplica {
+	inspected := map[uint32]*nodepb.InspectedReplica{}
+	// The lock also keeps ReplaceState from resetting a log that is being read.
+	h.replacement.mutex.RLock()
+	defer h.replacement.mutex.RUnlock()
+	if h.replacement.previous != nil {
+		inspected[h.replacement.group] = h.replacement.previous
+	}
+	for _, replica := range h.Replicas() {
+		inspected[replica.group] = replica.InspectWithLog()
+	}
+	return inspected
 }
 
 // Inspect describes the replica's log and state, also if it is unverified or retired. It does no I/O.
@@ -144,6 +175,8 @@ func (h *Host) ReplaceState(retired *Replica, install func() error) error {
 			return nil
 		}
 		retired.tasks.Wait()
+		h.replacement.setPrevious(retired.group, retired.InspectWithLog())
+		defer h.replacement.setPrevious(retired.group, nil)
 		h.unregisterReplica(retired.group)
 		if err := retired.machine.Close(); err != nil {
 			return err

@@ -62,6 +62,7 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 	replicas       atomic.Pointer[map[uint32]*Replica]
 	contacts       chan leaderContact
+	replacement    stateReplacement
 
 	peersMutex sync.RWMutex
 	peers      map[uint64]*peer

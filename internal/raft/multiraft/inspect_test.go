@@ -79,3 +79,17 @@ func TestInspectReportsTheVotersOfAnUnappliedChange(t *testing.T) {
 	require.Len(t, inspected.LoggedVoters, 1)
 	require.Equal(t, incoming, inspected.LoggedVoters[0].StoreIds)
 }
+
+func TestInspectGroupsIncludesAReplicaWhoseStateIsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	host, replica := c.stores[1].host, c.stores[1].getReplica()
+	require.True(t, replica.Retire(1<<40))
+	var actual uint64
+	require.NoError(t, host.ReplaceState(replica, func() error {
+		actual = host.InspectGroups()[testGroup].GetAppliedIndex()
+		return nil
+	}))
+	require.Equal(t, replica.Inspect().AppliedIndex, actual)
+}
