@@ -11,6 +11,8 @@ and the pending recovery looked unable to finish. `recovery force` reads the sam
 
 That alone leaves a repeat exposed to any voter that answers late, which would fail it or start a second epoch. So a confirmed call now carries its plan's topology version, and skips the groups that have had a recovery since.
 
-**Tests.** `TestInspectGroupsIncludesAReplicaWhoseStateIsBeingReplaced`, `TestRepeatedTrustDiskCallSkipsTheGroupsOfItsFirstAttempt`, `TestRepeatedForcedRecoveryCallSkipsTheGroupsOfItsFirstAttempt`.
+A review of the other recovery tests found a related race: for up to 240 ms after a node's start, a plan took it for unreachable because of the connection's backoff. A plan now asks again after 300 ms.
 
-**Cost.** Two optional fields in each of the two calls. If another operator recovers a group while a command waits for its confirmation, that command leaves the group alone.
+**Tests.** `TestPlanIncludesANodeWhoseConnectionWasInBackoff`, `TestInspectGroupsIncludesAReplicaWhoseStateIsBeingReplaced`, `TestRepeatedTrustDiskCallSkipsTheGroupsOfItsFirstAttempt`, `TestRepeatedForcedRecoveryCallSkipsTheGroupsOfItsFirstAttempt`.
+
+**Cost.** A plan takes 300 ms while a node is down. Two optional fields in each of the two calls. If another operator recovers a group while a command waits for its confirmation, that command leaves the group alone.

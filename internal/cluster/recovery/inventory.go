@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/raft/raftlog"
@@ -13,6 +14,9 @@ import (
 
 // peerTimeout bounds one call to a node. It is below a client's timeout for one attempt.
 const peerTimeout = time.Second
+
+// reconnectDelay exceeds the longest backoff of a connection to a node.
+const reconnectDelay = 300 * time.Millisecond
 
 // inventory holds the answers of the nodes that replied at about one instant.
 type inventory []*nodepb.InspectGroupsResponse
@@ -36,6 +40,19 @@ func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers inv
 			unreachable = append(unreachable, names[index])
 		} else {
 			answers = append(answers, response)
+		}
+	}
+	return answers, unreachable
+}
+
+// inspectReconnectedNodes is inspectNodes that asks again after a fast failure, because a call to a node that has just started
+// fails until the connection's backoff ends.
+func (m *Manager) inspectReconnectedNodes(ctx context.Context, names []string) (answers inventory, unreachable []string) {
+	retryTime := time.Now().Add(reconnectDelay)
+	answers, unreachable = m.inspectNodes(ctx, names)
+	if delay := time.Until(retryTime); len(unreachable) > 0 && delay > 0 && wakeup.Sleep(ctx, delay) {
+		if reconnected, _ := m.inspectNodes(ctx, unreachable); len(reconnected) > 0 {
+			return m.inspectNodes(ctx, names)
 		}
 	}
 	return answers, unreachable

@@ -161,7 +161,7 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 	if shardCount != 0 && shardCount != a.topology.ShardCount {
 		return apierror.New(reasonPrecondition, "the cluster has shard_count=%d, not %d", a.topology.ShardCount, shardCount)
 	}
-	a.answers, a.plan.UnreachableNodes = m.inspectNodes(ctx, listNames(a.topology.Nodes))
+	a.answers, a.plan.UnreachableNodes = m.inspectReconnectedNodes(ctx, listNames(a.topology.Nodes))
 	for _, answer := range a.answers {
 		if answer.TopologyVersion > a.topology.Version {
 			return apierror.New(reasonUnavailable, "node %q has topology_version=%d, expected at most %d", answer.Node.GetName(), answer.TopologyVersion, a.topology.Version)

@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,4 +24,20 @@ func TestOnlyAShardWithoutASurvivorWaitsForAnAbsentVault(t *testing.T) {
 		require.Equal(t, map[uint32]placement.LostGroup{1: {AwaitsVault: true}, 2: {SurvivorID: 1}}, a.lostGroups)
 		require.True(t, a.plan.AwaitsVault)
 	}
+}
+
+func TestPlanIncludesANodeWhoseConnectionWasInBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestManager(t, new(nodepb.InspectGroupsResponse))
+		dialPeer, reconnectTime := m.dialPeer, time.Now().Add(240*time.Millisecond)
+		m.dialPeer = func(name string) (nodepb.RecoveryPeerServiceClient, error) {
+			if time.Now().Before(reconnectTime) {
+				return nil, errors.New("connection refused")
+			}
+			return dialPeer(name)
+		}
+		a, err := m.assessCluster(t.Context(), new(tessalyv1.StartRecoveryRequest))
+		require.NoError(t, err)
+		require.Empty(t, a.plan.UnreachableNodes)
+	})
 }
