@@ -7,9 +7,9 @@
 | A token whose document changed after the list was reissued with the old one. | Only accounts were compared. | Its line fails. |
 | A token that was deleted between two runs got a replacement. | Any deletion after the first run passed for the sweep. | Its line fails unless the replacement exists. A new list tells the two apart. |
 | An account that a restore had brought back stayed revoked. | The list chose the name's later, removed UID. | It prefers the live one. |
+| An operator deleted a revoked account and created it again, unchanged, in one batch. Its old tokens were listed and reissued. | An interrupted reissue writes the same rows, and must continue. | A reissue marks its request ID, which the vault reads from the entry. |
+| The same after the list was made, in any number of requests. | Any equal account passed for the work of an earlier run. | A run first records the UID in `FILE.accounts`. A line in the file of secrets would have changed its documented format. |
 
-**Still open.** An operator deletes a revoked account and creates it again in one batch, with the same scopes and document. Its old tokens are then listed and reissued. An interrupted reissue writes the same entry, and must continue.
+**Tests.** `TestReissueFollowsRestoredAccountsAndLaterDocuments`. `TestPartialReissueContinues` had used a deletion in place of the sweep, and now expects the failure.
 
-**Tests.** `TestReissueFollowsRestoredAccountsAndLaterDocuments`, whose last assertion is expected to fail. `TestPartialReissueContinues` had used a deletion in place of the sweep, and now expects the failure.
-
-**Cost.** A reissue that continues after the sweep needs a new list.
+**Cost.** A reissue that continues after the sweep needs a new list. Each recreated account takes two fsyncs and the look-up of its request ID. A new list shows an account that an earlier release reissued as `deleted`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -41,7 +42,8 @@ skip_reason, and tokens that have expired since, are skipped. A line fails if it
 deleted, changed or revoked again after the list was made. The revoked secrets stay invalid.
 
 The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
-an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.`,
+an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.
+Keep FILE.accounts with it, which lists the replaced accounts.`,
 		Example: `  tessaly token reissue revoked.jsonl --output secrets.jsonl`,
 		Args:    requireArgument("LIST"),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -57,6 +59,9 @@ an interruption or a failed line, repeat the command with the same FILE: no toke
 				return newUsageError("--output: %w", err)
 			}
 			defer func() { _ = reissuer.secrets.file.Close() }() // Each batch is synced.
+			if reissuer.accountLog, err = loadAccountLog(outputPath + accountLogSuffix); err != nil {
+				return newUsageError("--output: %w", err)
+			}
 			return app.runWithClient(func(registryClient *client.Client) error {
 				reissuer.client = registryClient
 				err := errors.Join(reissuer.reissueLines(command.Context(), newLineReader(input)), reissuer.secrets.removeRejected())
@@ -80,12 +85,13 @@ an interruption or a failed line, repeat the command with the same FILE: no toke
 
 // tokenReissuer works through a list in batches.
 type tokenReissuer struct {
-	client   *client.Client
-	secrets  *secretFile
-	maxTTL   time.Duration
-	progress *countProgress
-	output   reissueOutput
-	accounts map[string]*reissuedAccount
+	client     *client.Client
+	secrets    *secretFile
+	accountLog *accountLog
+	maxTTL     time.Duration
+	progress   *countProgress
+	output     reissueOutput
+	accounts   map[string]*reissuedAccount
 }
 
 // reissuedAccount is the live account of a name, or the reason why it can receive no token.
@@ -305,11 +311,19 @@ func (r *tokenReissuer) recreateAccount(ctx context.Context, line *reissueLine, 
 		}
 		operations = append(operations, client.DeleteAccount{Name: live.Name, ExpectedRevision: live.Revision})
 	case live.State != client.StateRevoked && matchesLine:
+		// Without a revision, the vault has recognized a reissue. A run of an earlier release has left only secrets.
+		if line.Revision != 0 && !r.accountLog.earlierUIDs[line.AccountUID] && !r.secrets.earlierAccounts[line.Account] {
+			return live, newRejection("account=%q was replaced after the list was made, and not by a run with this --output; run 'tessaly vault revocations' again", live.Name)
+		}
 		return live, nil
 	default:
 		return live, newRejection("account=%q is now another account, with uid=%s; delete it to recreate the listed one", live.Name, formatUID(live.UID))
 	}
+	if err := r.accountLog.appendUID(line.AccountUID); err != nil {
+		return live, fmt.Errorf("--output: %w", err)
+	}
 	results, err := r.client.WriteBatch(ctx,
-		append(operations, client.CreateAccount{Name: line.Account, Scopes: line.Scopes, Disabled: line.Disabled, Document: line.document}))
+		append(operations, client.CreateAccount{Name: line.Account, Scopes: line.Scopes, Disabled: line.Disabled, Document: line.document}),
+		client.WithRequestID(requestid.Generate()+requestid.ReissueSuffix))
 	return client.Account{UID: results[len(results)-1].AccountUID, Scopes: line.Scopes}, err
 }

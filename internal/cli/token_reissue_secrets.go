@@ -28,8 +28,10 @@ type secretLine struct {
 type secretFile struct {
 	file *os.File
 	// newIDs maps the ID of a revoked token to that of its replacement.
-	newIDs   map[string]string
-	unsynced bytes.Buffer
+	newIDs map[string]string
+	// earlierAccounts has the accounts of the lines of earlier runs.
+	earlierAccounts map[string]bool
+	unsynced        bytes.Buffer
 	// rejectedIDs holds the replacements that were never issued, and whose lifetime the cluster may not allow.
 	rejectedIDs map[string]bool
 }
@@ -39,7 +41,7 @@ func openSecretFile(path string) (*secretFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	secrets := &secretFile{file: file, newIDs: map[string]string{}, rejectedIDs: map[string]bool{}}
+	secrets := &secretFile{file: file, newIDs: map[string]string{}, earlierAccounts: map[string]bool{}, rejectedIDs: map[string]bool{}}
 	if err := errors.Join(secrets.load(), durable.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -64,6 +66,7 @@ func (s *secretFile) load() error {
 		if id, idErr := client.ComputeTokenID(line.Token); err != nil || idErr != nil || id != line.TokenID {
 			return fmt.Errorf("%s: line %d is not from an earlier reissue", s.file.Name(), lines.number)
 		}
+		s.earlierAccounts[line.Account] = true
 		if s.newIDs[line.OldTokenID], size = line.TokenID, size+len(text); !bytes.HasSuffix(text, []byte("\n")) {
 			s.unsynced.WriteByte('\n')
 		}

@@ -15,6 +15,7 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
@@ -302,24 +303,42 @@ func (l *revocationLister) addAccount(ctx context.Context, versions []*history.V
 }
 
 // replayAccounts does not count it as a deletion that a reissue, which may be incomplete, has replaced a revoked account.
-func (l *revocationLister) replayAccounts(versions []*history.Version) ([]*trustedAccount, error) {
+func (l *revocationLister) replayAccounts(ctx context.Context, versions []*history.Version) ([]*trustedAccount, error) {
 	accounts, err := replayAccounts(versions, l.isSuspect)
 	for _, account := range accounts {
 		if account.successor == nil || account.isStored {
 			continue
 		}
-		for _, revocation := range l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, string(versions[0].Name)))] {
-			if l.isSuspect(revocation.Version) && account.sequences[0] <= revocation.Sequence && revocation.Sequence < account.successor.sequences[0] {
-				account.skipReason = account.successor.skipReason
-			}
+		revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, string(versions[0].Name)))]
+		if !slices.ContainsFunc(revocations, func(revocation revocationVersion) bool {
+			return l.isSuspect(revocation.Version) && account.sequences[0] <= revocation.Sequence && revocation.Sequence < account.successor.sequences[0]
+		}) {
+			continue
+		}
+		if isReissue, err := l.isReissue(ctx, account.successor.sequences[0]); err != nil {
+			return nil, err
+		} else if isReissue {
+			account.skipReason = account.successor.skipReason
 		}
 	}
 	return accounts, err
 }
 
+// isReissue reports whether 'tessaly token reissue' wrote the entry at sequence. It is false for an entry in a gap.
+func (l *revocationLister) isReissue(ctx context.Context, sequence uint64) (bool, error) {
+	entries, err := l.shard.ReadEntries(ctx, sequence)
+	if errors.Is(err, history.ErrNotCovered) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	entry, err := logentry.Decode(entries[0])
+	return strings.HasSuffix(entry.GetRequestId(), requestid.ReissueSuffix), err
+}
+
 // findRevokedAccount returns the result of selectRevokedAccount, with its trusted fields.
 func (l *revocationLister) findRevokedAccount(ctx context.Context, versions []*history.Version, revocation *history.Version) (*trustedAccount, error) {
-	accounts, err := l.replayAccounts(versions)
+	accounts, err := l.replayAccounts(ctx, versions)
 	account := selectRevokedAccount(accounts, revocation)
 	if account == nil {
 		return nil, err
@@ -392,7 +411,7 @@ func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey l
 		versions, err := l.readHistory(ctx, logentry.NameKey(logentry.KindAccount, name))
 		if err == nil {
 			l.replayedName = name
-			l.replayedAccounts, err = l.replayAccounts(versions)
+			l.replayedAccounts, err = l.replayAccounts(ctx, versions)
 		}
 		if err != nil {
 			return "", err
