@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -24,6 +26,8 @@ const (
 	leaderTimeout = 10 * time.Second
 	// leaderRetryInterval is the wait before a store that refused is asked again.
 	leaderRetryInterval = 25 * time.Millisecond
+	// maxHeldRetryInterval ends the growth of that wait for an issuance that a prefix revocation holds.
+	maxHeldRetryInterval = 250 * time.Millisecond
 )
 
 var (
@@ -101,6 +105,8 @@ type leaderCall struct {
 	leaderFound <-chan struct{}
 	// lastErr is nil until an attempt has failed.
 	lastErr error
+	// heldCount counts the attempts that registry.ErrIssuanceHeld has ended.
+	heldCount int
 }
 
 func (r *router) newLeaderCall(ctx context.Context, target *shard) leaderCall {
@@ -152,15 +158,22 @@ func (c *leaderCall) recordAttempt(err error) (isFinal bool, result error) {
 	case code != codes.Unavailable && code != codes.Canceled:
 		return true, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", c.target.number, err)
 	}
-	c.lastErr = err
+	if c.lastErr = err; strings.HasSuffix(err.Error(), registry.ErrIssuanceHeld.Error()) {
+		c.heldCount++
+	}
 	return false, nil
+}
+
+// computeRetryDelay grows only for a held issuance, whose leader evaluates every attempt.
+func (c *leaderCall) computeRetryDelay() time.Duration {
+	return min(time.Duration(max(c.heldCount, 1))*leaderRetryInterval, maxHeldRetryInterval)
 }
 
 func (c *leaderCall) waitForRetry() error {
 	select {
 	case <-c.leaderFound:
 		return nil
-	case <-time.After(leaderRetryInterval):
+	case <-time.After(c.computeRetryDelay()):
 		return nil
 	case <-c.router.stopped:
 		return errStopping
