@@ -37,7 +37,7 @@ released. A fenced write goes back to its gateway, which checks the token again.
 *and* its gateway's clock is wrong. A new leader has no fence, so a gateway also checks again when it has learned of a leader since the last check.
 
 A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the deadline, which is now 1.5 s.
-So does the second of two overlapping withdrawals. `TestOperatorHasAnAuthorizationDeadline`, `TestNoWriteCommitsAfterItsAdminTokenHasExpired` and `TestSecondOfTwoOverlappingWithdrawalsRequestsAFence` are marked as expected to fail.
+So does the second of two overlapping withdrawals. The last section closes these cases, except for the restore.
 
 The first version fenced the whole account for any of its tokens. An independent model-run test showed that 12 revocations per second then starved the account's valid token. A fence now names only the tokens that lose a permission
 (`TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken`). The same test showed that a fallback of 2.1 s outlasted the Go client's first attempt, so that the wait began again.
@@ -50,3 +50,14 @@ The first version fenced the whole account for any of its tokens. An independent
 Comparing the most likely times instead would refuse every token's writes wherever two nodes judge differently. So a fence lasts longer by the span, and a request that cannot reach a leader is not acknowledged meanwhile
 (`TestFenceOutlastsADeadlineThatTheClocksProlong`, `TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree`).
 A further test restarted the revoking gateway, which then knew no span. So it must also have an agreed time.
+
+## Expiry and overlapping withdrawals
+
+| Case | Fix | Not chosen |
+|---|---|---|
+| The admin token expired while its write was in transit. | The leader compares the expiry in the principal's name with the entry's time. | Lowering the deadline: the fences derive the time of the check from it. |
+| A second withdrawal found the scope already gone, and so fenced nothing, while the first one's gateway was slow or dead. | A name that loses a scope to write or revoke, also to a restore, keeps a row. Every later withdrawal from it fences. | Fencing every account: each deletion would need every shard. A row that expires: the first entry may commit long after its commit time. |
+
+**Tests.** `TestNoWriteCommitsAfterItsAdminTokenHasExpired`, on processes, and `TestSecondOfTwoOverlappingWithdrawalsRequestsAFence`. Both were marked as failing.
+
+**Cost.** One permanent row for each such name, which earlier releases store without reading it. Each later write of that account's scopes delays its tokens by about 100 ms.

@@ -52,9 +52,7 @@ func TestNoWriteCommitsAfterItsAdminTokenHasExpired(t *testing.T) {
 		})
 	}
 	writes.Wait()
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		for _, result := range results {
-			assert.Negative(t, result.GetCommitTime().AsTime().Sub(expireTime))
-		}
-	})
+	for _, result := range results {
+		assert.Negative(t, result.GetCommitTime().AsTime().Sub(expireTime))
+	}
 }

@@ -216,7 +216,7 @@ func requireValidToken(finished *check) error {
 
 func buildTokenPrincipal(finished *check) *nodepb.Principal {
 	return &nodepb.Principal{
-		Name:                 "token:" + finished.id.String(),
+		Name:                 registry.TokenPrincipalPrefix + finished.id.String(),
 		Account:              strings.Clone(finished.response.GetAccount()),
 		Scopes:               finished.response.GetScopes(),
 		RevocationsPerMinute: finished.limits.RevocationsPerMinute,

@@ -76,7 +76,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway at topology_version=%d, before the recovery with epoch=%d", version, epoch)
 				}
 				// The gateway checks the credential again, and repeats the call.
-				if s.isAuthorizationStale(request, receiveTime) {
+				if s.isAuthorizationStale(request, receiveTime) || environment.MayAdminTokenBeExpired(request.GetPrincipal().GetName()) {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago")
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -11,6 +12,8 @@ import (
 )
 
 const (
+	// TokenPrincipalPrefix precedes the ID in the principal name of an admin token.
+	TokenPrincipalPrefix = "token:"
 	// MaxAuthenticationAge is the age from which a gateway authenticates a caller again before it sends its write to a leader.
 	MaxAuthenticationAge = 100 * time.Millisecond
 	// AuthorizationLifetime is how long after that a leader may evaluate the write. A revocation may have to wait for as long, which
@@ -19,37 +22,65 @@ const (
 )
 
 // evaluateWithdrawal is evaluateOperation that also returns tessalyv1.WriteResult.withdrawn_account. That delays the writes of the
-// tokens which it names, so it names only those that lose a permission.
+// tokens which it names, so it names only those that lose a permission, or may have lost it to a request that has not fenced them.
 func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committed effect, withdrawn string, err error) {
 	name, tokenID := requestid.GetTarget(operation)
-	var lostScopes []string
+	var isWithdrawal bool
 	switch update := operation.GetUpdateAccount(); {
 	case tokenID != "" && operation.GetUpdateToken() == nil:
-		name, lostScopes = "token:"+tokenID, e.getTokenScopes(tokenID)
+		name, isWithdrawal = TokenPrincipalPrefix+tokenID, e.mayTokenWrite(tokenID)
 	case update.GetDisabled() || operation.GetDeleteAccount() != nil || name != "" && IsRevocation(operation):
-		lostScopes = e.loadAccount(name).row.GetScopes()
+		isWithdrawal = e.mayLoseWrites(name, nil)
 	case update.GetScopes() != nil:
-		lostScopes = slices.DeleteFunc(slices.Clone(e.loadAccount(name).row.GetScopes()), func(scope string) bool {
-			return slices.Contains(update.GetScopes().GetScopes(), scope)
-		})
+		isWithdrawal = e.mayLoseWrites(name, update.GetScopes().GetScopes())
 	}
-	if committed, err = e.evaluateOperation(operation); err == nil && slices.ContainsFunc(lostScopes, allowsWrites) {
+	if committed, err = e.evaluateOperation(operation); err == nil && isWithdrawal {
 		withdrawn = name
 	}
 	return committed, withdrawn, err
 }
 
-// getTokenScopes returns those of its account for a deleted token.
-func (e *evaluator) getTokenScopes(idText string) []string {
+// mayTokenWrite judges a deleted token by its account.
+func (e *evaluator) mayTokenWrite(idText string) bool {
 	id, _ := token.ParseID(idText) // The operation reports the error.
 	marker := e.getMarker(id)
 	if marker.GetAccount() == "" {
-		return nil
+		return false
 	}
 	if row := new(logentry.TokenRow); e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) {
-		return row.GetScopes()
+		return slices.ContainsFunc(row.GetScopes(), allowsWrites)
 	}
-	return e.loadAccount(marker.GetAccount()).row.GetScopes()
+	return e.mayLoseWrites(marker.GetAccount(), nil)
+}
+
+// mayLoseWrites reports whether a write in progress may have been authorized by a scope of the name that is not among newScopes.
+func (e *evaluator) mayLoseWrites(name string, newScopes []string) bool {
+	if losesWrites(e.loadAccount(name).row.GetScopes(), newScopes) {
+		return true
+	}
+	_, isFormerAdmin := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name))
+	return isFormerAdmin
+}
+
+// recordScopeChange must be called for each change of an account's scopes, and for its removal.
+func (t *transaction) recordScopeChange(name string, oldScopes, newScopes []string) {
+	if losesWrites(oldScopes, newScopes) {
+		t.putValue(logentry.NameKey(logentry.KindFormerAdmin, name), nil)
+	}
+}
+
+func losesWrites(oldScopes, newScopes []string) bool {
+	return slices.ContainsFunc(oldScopes, func(scope string) bool { return allowsWrites(scope) && !slices.Contains(newScopes, scope) })
+}
+
+// MayAdminTokenBeExpired is false for a principal that is not an admin token.
+func (e Environment) MayAdminTokenBeExpired(principalName string) bool {
+	idText, isToken := strings.CutPrefix(principalName, TokenPrincipalPrefix)
+	if !isToken {
+		return false
+	}
+	id, err := token.ParseID(idText)
+	return err == nil && !id.Expiry().Time().After(e.getClockTime().Add(e.ClockUncertainty))
 }
 
 func allowsWrites(scope string) bool {

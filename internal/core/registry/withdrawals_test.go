@@ -3,18 +3,21 @@ package registry_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devtools/knownbug"
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 // A gateway fences only the accounts that its own results name. The first request's gateway may be slow, or have crashed.
 func TestSecondOfTwoOverlappingWithdrawalsRequestsAFence(t *testing.T) {
-	f := newFixture(t)
-	require.Nil(t, f.submit(operator, "", createAccount("admin", "tessaly:write")).Results[0].GetError())
-	require.Equal(t, "admin", f.submit(operator, "", setScopes("admin")).Results[0].GetWithdrawnAccount())
-	second := f.submit(operator, "", deleteAccount("admin")).Results[0]
-	require.Nil(t, second.GetError())
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "admin", second.GetWithdrawnAccount()) })
+	for _, first := range [][]*tessalyv1.Operation{{setScopes("admin")}, {deleteAccount("admin"), createAccount("admin")}} {
+		f := newFixture(t)
+		f.write(createAccount("admin", "tessaly:write"), createAccount("other", "read"))
+		require.Equal(t, "admin", f.submit(operator, "", first...).Results[0].GetWithdrawnAccount())
+		for name, expected := range map[string]string{"admin": "admin", "other": ""} {
+			for _, second := range []*tessalyv1.Operation{setScopes(name), setDisabled(name, true), deleteAccount(name), revokeAccountTokens(name), revokeAccount(name)} {
+				require.Equal(t, expected, f.write(second).GetWithdrawnAccount(), "operation=%v", second)
+			}
+		}
+	}
 }

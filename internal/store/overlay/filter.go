@@ -41,6 +41,7 @@ type absenceFilters struct {
 // highest. They are half of the reads of an import. A shard with many has a filter only for its first rows.
 var sparseRanges = [...]string{
 	string(logentry.KindAccountRevocation), string(logentry.KindAccountTokensRevocation), string(logentry.KindTokenRevocation) + "\xff\xff\xff\xff",
+	string(logentry.KindFormerAdmin),
 }
 
 // selectFilter returns nil if no filter is meant for key. A rebuild for it starts at start.
