@@ -16,11 +16,7 @@
 
 A majority of copies discards nothing, because two of them may have been refilled from one wrong copy.
 
-**Still open.** If no other copy has the history, and every wrong row has been overwritten since, no machine can tell the image from a right one whose rows were overwritten by the same writes.
-The image is also read until the comparison ends, since refusing it would stop every restore during a rolling upgrade.
-
-An independent model-run test found a further open case. An image that an earlier release took from another copy is never checked, so it confirms the wrong one that it came from, and a later right image is rebuilt from it.
-No fix was built. It needs one comparison of every copy with the stores, a mark for the images that this release imports, and a rule that no copy serves an unchecked one. `TestWrongImageIsNotConfirmedByACopyOfItself` is expected to fail.
+**Superseded.** A wrong image that another copy had taken confirmed itself, so [the stores now decide every case](bug-wrong-image-confirmed-itself.md).
 
 **Tests.** `TestWrongImageWhoseEarlierHistoryIsGoneIsNotRead`, which now has stores and other copies, `TestRightImageOfTheOnlyCopyStays` and `TestImageThatAnotherCopyContradictsServesNoRestore`.
 `TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince` is expected to fail.

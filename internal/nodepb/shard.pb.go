@@ -1703,8 +1703,10 @@ type SnapshotChunk struct {
 	PackedRows []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
 	// Set in the first chunk of a validity snapshot.
 	Discontinuities *logentry.DiscontinuitiesRow `protobuf:"bytes,8,opt,name=discontinuities,proto3" json:"discontinuities,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the first chunk by a vault node, unless the rows depend on an image that it has not checked.
+	Checked       bool `protobuf:"varint,9,opt,name=checked,proto3" json:"checked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -1763,6 +1765,13 @@ func (x *SnapshotChunk) GetDiscontinuities() *logentry.DiscontinuitiesRow {
 		return x.Discontinuities
 	}
 	return nil
+}
+
+func (x *SnapshotChunk) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
 }
 
 // FollowRequest is processed in field order. The store ignores items for a shard that it does not
@@ -3097,13 +3106,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x18ReportIndexUsageResponse\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\xec\x01\n" +
+	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x86\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
 	"packedRows\x12Q\n" +
-	"\x0fdiscontinuities\x18\b \x01(\v2'.tessaly.logentry.v1.DiscontinuitiesRowR\x0fdiscontinuities\"\x9a\x04\n" +
+	"\x0fdiscontinuities\x18\b \x01(\v2'.tessaly.logentry.v1.DiscontinuitiesRowR\x0fdiscontinuities\x12\x18\n" +
+	"\achecked\x18\t \x01(\bR\achecked\"\x9a\x04\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +

@@ -16,7 +16,7 @@ func TestSearchForEarlierWritesReportsAGap(t *testing.T) {
 	options, log := historytest.NewOptions(t), historytest.NewLog(0)
 	log.Add(&logentry.Entry{CommitTime: options.Clock.Now().UnixNano()})
 	shard := historytest.OpenArchive(t, options, 1).ListShards()[0]
-	require.NoError(t, shard.AddHeadImage(t.Context(), log.GetHead(), func(func([]*logentry.Row, error) bool) {}))
+	require.NoError(t, shard.AddHeadImage(t.Context(), historytest.NewCheckedImage(log.GetHead(), func(func([]*logentry.Row, error) bool) {})))
 	specification := &tessalyv1.RestoreSpecification{TargetTime: convertTime(log.GetHead().GetCommitTime()), ChangedByPrincipal: "client:job"}
 	found, err := findEarlierWrites(t.Context(), shard, specification, registry.NameRange{}, time.Now().Add(time.Hour))
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
 func TestEndOfAGapIsKeptOnlyIfItReachesTheArchivedHash(t *testing.T) {
@@ -54,6 +55,6 @@ func TestImageAtTheEndOfAGapMakesItsTimeExact(t *testing.T) {
 	f.write(10)
 	f.skip(20)
 	require.NoError(t, f.shard.BackfillEnd(t.Context(), 10, nil, yieldOnce(f.log.Entries[20:])))
-	require.NoError(t, f.shard.AddImage(t.Context(), f.log.Positions[20], yieldOnce(f.log.ComputeRows(20))))
+	require.NoError(t, f.shard.AddImage(t.Context(), historytest.NewCheckedImage(f.log.Positions[20], yieldOnce(f.log.ComputeRows(20)))))
 	require.Equal(t, f.log.Positions[20].GetCommitTime(), f.shard.ListGaps()[0].Last.GetCommitTime())
 }

@@ -82,7 +82,7 @@ func (f *fixture) write(entryCount int) {
 func (f *fixture) skip(entryCount int) {
 	f.generate(entryCount)
 	head := f.log.GetHead()
-	require.NoError(f, f.shard.AddHeadImage(f.Context(), head, yieldOnce(f.log.ComputeRows(head.GetSequence()))))
+	require.NoError(f, f.shard.AddHeadImage(f.Context(), historytest.NewCheckedImage(head, yieldOnce(f.log.ComputeRows(head.GetSequence())))))
 }
 
 func (f *fixture) backfill(gap history.Gap) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -20,8 +21,20 @@ var ErrRedundantImage = errors.New("the state is already known")
 // RowBatches is the content of an image. It is complete if it ends without an error.
 type RowBatches = iter.Seq2[[]*logentry.Row, error]
 
+// ImageContent is an image from the stores or another copy, or the first state of an epoch.
+type ImageContent struct {
+	Position *logentry.Position
+	Rows     RowBatches
+	// Checked says that two stores agree on the rows, or that IsStateChecked holds for the state that they were read from.
+	Checked bool
+}
+
+func (c ImageContent) describe() *vaultpb.Image {
+	return &vaultpb.Image{Position: c.Position, Imported: true, Checked: c.Checked}
+}
+
 // BuildImage writes an image of the newest sealed position from the vault's own history, so that the history
-// before it can expire. It does nothing if that position has an image.
+// before it can expire. It does nothing if that position has an image, or its state is not checked yet.
 func (s *Shard) BuildImage(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -29,6 +42,9 @@ func (s *Shard) BuildImage(ctx context.Context) error {
 		return err
 	}
 	committed, _ := s.chain.getCommitted()
+	if sequence := getHead(committed).GetSequence(); s.IsRestorable(sequence) && !s.IsStateChecked(sequence) {
+		return nil
+	}
 	return s.buildImage(ctx, &vaultpb.Image{Position: getHead(committed), Checked: true})
 }
 
@@ -50,12 +66,13 @@ func (s *Shard) buildImage(ctx context.Context, image *vaultpb.Image) error {
 }
 
 // AddImage stores an image of a position that is archived or lies in a gap, and is not restorable.
-func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+func (s *Shard) AddImage(ctx context.Context, content ImageContent) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if err := s.chain.completeFailedCommit(ctx); err != nil {
 		return err
 	}
+	position := content.Position
 	isInGap := slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
 		return gap.After.GetSequence() < position.GetSequence() && position.GetSequence() < gap.Last.GetSequence()
 	})
@@ -66,7 +83,7 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 		return fmt.Errorf("add image: sequence=%d: %w", position.GetSequence(), ErrRedundantImage)
 	}
 	var offered lineage
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, offered.observeRows(rows), func(state *vaultpb.ShardState) {
+	return s.writeImage(ctx, content.describe(), offered.observeRows(content.Rows), func(state *vaultpb.ShardState) {
 		dropRedundantImports(state)
 		// The image may be of an epoch that this copy missed entirely.
 		for _, gap := range listGaps(state) {
@@ -85,16 +102,16 @@ func (s *Shard) AddImage(ctx context.Context, position *logentry.Position, rows 
 // AddHeadImage stores a store's image. One beyond the head becomes the head and leaves a gap before it. Any
 // other is accepted only while the head is not restorable. With a pending epoch it must be beyond the head, and
 // it starts that epoch. Without one, an image of another epoch or cluster gives ErrFork.
-func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
+func (s *Shard) AddHeadImage(ctx context.Context, content ImageContent) error {
 	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
-	head, epoch := s.GetHead(), s.GetState().GetPendingEpoch()
+	position, head, epoch := content.Position, s.GetHead(), s.GetState().GetPendingEpoch()
 	if epoch == nil {
 		if err := s.CheckReplicaPosition(position); err != nil {
 			return err
 		}
-		rows = s.requireContinuation(ctx, rows)
+		content.Rows = s.requireContinuation(ctx, content.Rows)
 	}
 	switch isBeyondHead := position.GetSequence() > head.GetSequence(); {
 	case epoch != nil:
@@ -103,12 +120,12 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 	case !isBeyondHead && s.IsRestorable(head.GetSequence()):
 		return fmt.Errorf("add image: sequence=%d head=%d: %w", position.GetSequence(), head.GetSequence(), ErrRedundantImage)
 	case !isBeyondHead:
-		return s.AddImage(ctx, position, rows)
+		return s.AddImage(ctx, content)
 	}
 	if err := checkBeyondHead(position, head); err != nil {
 		return err
 	}
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, rows, func(state *vaultpb.ShardState) {
+	return s.writeImage(ctx, content.describe(), content.Rows, func(state *vaultpb.ShardState) {
 		if epoch != nil {
 			state.PendingEpoch, state.HeadForked, state.ForkedGapSequence = nil, false, 0
 			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
@@ -124,13 +141,13 @@ func (s *Shard) AddHeadImage(ctx context.Context, position *logentry.Position, r
 // AddAcceptedImage stores another copy's image beyond the head, which leaves a gap. It ends a fork, because that copy
 // has an epoch beyond the head: a vault operator has accepted the stores' history there. If the image starts an epoch,
 // this copy signs that too, so that the acceptance outlasts the copies on which it was given.
-func (s *Shard) AddAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
-	return s.addAcceptedImage(ctx, position, rows, false)
+func (s *Shard) AddAcceptedImage(ctx context.Context, content ImageContent) error {
+	return s.addAcceptedImage(ctx, content, false)
 }
 
 // AddNewestEpochImage is AddAcceptedImage for the first image of an epoch that follows others beyond the head.
-func (s *Shard) AddNewestEpochImage(ctx context.Context, position *logentry.Position, rows RowBatches) error {
-	return s.addAcceptedImage(ctx, position, rows, true)
+func (s *Shard) AddNewestEpochImage(ctx context.Context, content ImageContent) error {
+	return s.addAcceptedImage(ctx, content, true)
 }
 
 // CompleteSkippedEpochs signs that no other copy has anything of the gap for which MayHoldEpochs is set.
@@ -146,11 +163,11 @@ func (s *Shard) insertEpoch(state *vaultpb.ShardState, position *logentry.Positi
 	slices.SortStableFunc(state.Epochs, func(left, right *vaultpb.Epoch) int { return cmp.Compare(left.GetSequence(), right.GetSequence()) })
 }
 
-func (s *Shard) addAcceptedImage(ctx context.Context, position *logentry.Position, rows RowBatches, skipsEpochs bool) error {
+func (s *Shard) addAcceptedImage(ctx context.Context, content ImageContent, skipsEpochs bool) error {
 	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
-	head := s.GetHead()
+	position, head := content.Position, s.GetHead()
 	if err := checkBeyondHead(position, head); err != nil {
 		return fmt.Errorf("%w: %w", ErrFork, err)
 	}
@@ -159,7 +176,7 @@ func (s *Shard) addAcceptedImage(ctx context.Context, position *logentry.Positio
 		return err
 	}
 	var offered lineage
-	return s.writeImage(ctx, &vaultpb.Image{Position: position, Imported: true}, offered.observeRows(rows), func(state *vaultpb.ShardState) {
+	return s.writeImage(ctx, content.describe(), offered.observeRows(content.Rows), func(state *vaultpb.ShardState) {
 		if skipsEpochs {
 			state.SkippedEpochsEnd = position.GetSequence()
 		}
@@ -219,7 +236,7 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 	})
 }
 
-// dropRedundantImports removes each imported image that the entries now reach from an earlier image, and the later
+// dropRedundantImports removes each imported image that the entries now reach from a checked image, and the later
 // images of its extent, which were built on it. Otherwise a store could claim a truncation, send forged rows, and let
 // the backfill hide that there ever was a gap.
 func dropRedundantImports(state *vaultpb.ShardState) {
@@ -227,7 +244,7 @@ func dropRedundantImports(state *vaultpb.ShardState) {
 	var extentAfterImport *vaultpb.Extent
 	for _, image := range state.GetImages() {
 		extent := findExtent(state, image.GetPosition().GetSequence())
-		if image.GetImported() && findFirstImage(state, extent) != image {
+		if first := findFirstImage(state, extent); image.GetImported() && first != image && !retention.NeedsCheck(first) {
 			extentAfterImport = extent
 		}
 		if extent != extentAfterImport {

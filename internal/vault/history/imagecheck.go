@@ -10,22 +10,24 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-var errImageDiffers = errors.New("the image differs from the state that the entries lead to")
+// ErrImageDiffers reports a wrong image.
+var ErrImageDiffers = errors.New("the image differs from the state that the entries lead to")
 
-// CheckImages compares each image for which retention.NeedsCheck holds with the history before it, oldest first. It
+// CheckImages compares each image for which retention.NeedsCheck holds with a checked one before it, oldest first. It
 // signs a right one as checked, and builds a wrong one again. Calls must not overlap.
 func (s *Shard) CheckImages(ctx context.Context) error {
 	for {
 		state := s.GetState()
 		index := slices.IndexFunc(state.GetImages(), func(image *vaultpb.Image) bool {
-			return retention.NeedsCheck(image) && image != findFirstImage(state, findExtent(state, image.GetPosition().GetSequence()))
+			base, err := findBase(state, image.GetPosition().GetSequence())
+			return retention.NeedsCheck(image) && err == nil && !retention.NeedsCheck(base)
 		})
 		if index < 0 {
 			return nil
 		}
 		image := state.GetImages()[index]
 		err := s.compareImage(ctx, image)
-		if errors.Is(err, errImageDiffers) {
+		if errors.Is(err, ErrImageDiffers) {
 			s.logger.Error("rebuilding a wrong image", "sequence", image.GetPosition().GetSequence(), "commit_time", formatTime(image.GetPosition().GetCommitTime()))
 			err = s.rebuildImage(ctx, image)
 		} else if err == nil {
@@ -37,10 +39,10 @@ func (s *Shard) CheckImages(ctx context.Context) error {
 	}
 }
 
-// compareImage returns errImageDiffers unless image has the rows that an earlier image and the entries give. It reads only the index.
+// compareImage returns ErrImageDiffers unless image has the rows that an earlier image and the entries give. It reads only the index.
 func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 	sequence := image.GetPosition().GetSequence()
-	start, end := appendTablePrefix(nil, s.number, tableAccountVersions), appendTablePrefix(nil, s.number, tableOtherVersions+1)
+	start, end := s.getVersionBounds()
 	var chargedBytes int64
 	return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 		// The cursor reaches an image's version before any other of the state at its sequence.
@@ -54,7 +56,7 @@ func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 		}
 		// A newer image of the same sequence has overwritten this one's records, and replaces it.
 		if snapshots[0].base == sequence || !(&Change{Before: expected, After: actual}).IsIdentical() {
-			return errImageDiffers
+			return ErrImageDiffers
 		}
 		byteCount := c.bytesRead - chargedBytes
 		chargedBytes = c.bytesRead
@@ -87,14 +89,7 @@ func (s *Shard) discardRepeatedImages(ctx context.Context) error {
 func (s *Shard) rebuildImage(ctx context.Context, wrong *vaultpb.Image) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if err := s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
-		state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetId() == wrong.GetId() })
-		// While the entries before it were missing, later images may have been built on it.
-		for _, image := range state.GetImages() {
-			image.Checked = image.GetChecked() && image.GetPosition().GetSequence() <= wrong.GetPosition().GetSequence()
-		}
-		return nil
-	}); err != nil {
+	if err := s.removeImage(ctx, wrong); err != nil {
 		return err
 	}
 	return s.buildImage(ctx, &vaultpb.Image{Position: wrong.GetPosition(), CreateTime: wrong.GetCreateTime(), Checked: true})

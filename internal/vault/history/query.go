@@ -143,7 +143,13 @@ func (r *Reader) ScanState(ctx context.Context, names NameRange, sequence uint64
 // ScanAllRows yields every row of an indexed kind that exists at sequence: first those of ScanState, then
 // the others by kind, key length and key.
 func (r *Reader) ScanAllRows(ctx context.Context, sequence uint64) iter.Seq2[*Version, error] {
-	return r.scanVersions(ctx, appendTablePrefix(nil, r.number, tableAccountVersions), appendTablePrefix(nil, r.number, tableOtherVersions+1), sequence)
+	start, end := r.getVersionBounds()
+	return r.scanVersions(ctx, start, end, sequence)
+}
+
+// getVersionBounds returns the range of the index keys of every row's versions.
+func (r *Reader) getVersionBounds() (start, end []byte) {
+	return appendTablePrefix(nil, r.number, tableAccountVersions), appendTablePrefix(nil, r.number, tableOtherVersions+1)
 }
 
 // GetVersion returns the row with a non-empty key of any indexed kind at sequence.

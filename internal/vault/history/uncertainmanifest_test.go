@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
 
@@ -71,7 +72,7 @@ func TestRepeatedFirstImageOfAnEpochSignsOneEpoch(t *testing.T) {
 	require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
 	f.generate(10)
 	store.remainingCount = 2
-	require.ErrorIs(t, f.shard.AddHeadImage(t.Context(), f.log.GetHead(), yieldOnce(f.log.ComputeRows(20))), errUploadFailed)
+	require.ErrorIs(t, f.shard.AddHeadImage(t.Context(), historytest.NewCheckedImage(f.log.GetHead(), yieldOnce(f.log.ComputeRows(20)))), errUploadFailed)
 	f.skip(10)
 	require.Len(t, f.shard.GetState().GetEpochs(), 1)
 	f.requireStateDuringVerification(20)

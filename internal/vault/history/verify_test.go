@@ -151,8 +151,8 @@ func TestDamagedImageIsReplaced(t *testing.T) {
 	require.Empty(t, f.shard.ListIntervals())
 	require.Len(t, f.shard.ListUnbasedExtents(), 1)
 
-	require.ErrorIs(t, f.shard.AddImage(t.Context(), &logentry.Position{Sequence: 20}, yieldOnce(f.log.ComputeRows(20))), history.ErrFork)
-	require.NoError(t, f.shard.AddImage(t.Context(), f.log.Positions[20], yieldOnce(f.log.ComputeRows(20))))
+	require.ErrorIs(t, f.shard.AddImage(t.Context(), historytest.NewCheckedImage(&logentry.Position{Sequence: 20}, yieldOnce(f.log.ComputeRows(20)))), history.ErrFork)
+	require.NoError(t, f.shard.AddImage(t.Context(), historytest.NewCheckedImage(f.log.Positions[20], yieldOnce(f.log.ComputeRows(20)))))
 	require.Empty(t, f.shard.ListUnbasedExtents())
 	f.requireState(25)
 	f.requireIntact()

@@ -1,12 +1,14 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"github.com/tessaly/registry/internal/base/wakeup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -14,135 +16,170 @@ import (
 
 const (
 	digestTimeout = 30 * time.Minute
-	// absentPeerTimeout is how long a check waits for the other copies before it reads a whole image from the stores instead.
+	// absentPeerTimeout is how long a check waits for the other copies before it signs an image on which the stores agree.
 	absentPeerTimeout = time.Hour
+	// checkBackoffFactor is the ratio of the delay after an attempt to that attempt's duration.
+	checkBackoffFactor = 10
 )
 
-// errCheckPostponed ends a check that has found nothing, and may be repeated at once.
-var errCheckPostponed = errors.New("the check waits for another copy or store")
+// errCheckPostponed ends an attempt that has found nothing, and raises no alarm.
+var errCheckPostponed = errors.New("the check waits for the stores or their entries")
 
-// baseCheckState belongs to the task that runs checkBaseImage. Its times are monotonic.
-type baseCheckState struct {
-	imageID              uint64
+// baseCheck is the progress of one image's check. Its times are monotonic.
+type baseCheck struct {
 	startTime, retryTime time.Duration
-	agreesWithStores     bool
-	err                  error
+	verdict              history.BaseVerdict
+	// peerDiffers has, by name, the last result of each node that has answered.
+	peerDiffers map[string]bool
+	err         error
 }
 
-// checkBaseImage checks an image of an earlier release that has no history before it. Only the stores' state, which no
-// vault has built, can have it discarded: the copies that contradict it may have been refilled from one wrong copy.
-func (f *follower) checkBaseImage(ctx context.Context) error {
-	image, extent := f.shard.FindUncheckedBase()
-	if image == nil {
+// checkBaseImages checks the unchecked images that have no history before them, newest first.
+func (f *follower) checkBaseImages(ctx context.Context) error {
+	var errs []error
+	for _, base := range slices.Backward(f.shard.ListUncheckedBases()) {
+		check, startTime := f.baseChecks[base.Image.GetId()], f.options.Clock.Monotonic()
+		if check == nil {
+			check = &baseCheck{startTime: startTime, peerDiffers: map[string]bool{}}
+			f.baseChecks[base.Image.GetId()] = check
+		}
+		if startTime >= check.retryTime {
+			if check.err = f.judgeBaseImage(ctx, base, check); errors.Is(check.err, errCheckPostponed) {
+				check.err = nil
+			} else {
+				now := f.options.Clock.Monotonic()
+				check.retryTime = now + min(checkBackoffFactor*(now-startTime), maintenancePeriod*f.options.FlushInterval)
+			}
+		}
+		errs = append(errs, check.err)
+	}
+	return errors.Join(errs...)
+}
+
+// judgeBaseImage signs or discards an image only after a comparison with a state that does not depend on an earlier
+// release's image. Another copy can only contradict it, because either copy may have been refilled from a wrong one.
+func (f *follower) judgeBaseImage(ctx context.Context, base history.UncheckedBase, check *baseCheck) error {
+	if check.verdict.ConfirmedSequence == 0 {
+		sequence, err := f.compareBaseWithReference(ctx, base)
+		if errors.Is(err, history.ErrImageDiffers) {
+			f.options.Logger.Error("discarding a wrong image", "shard", f.shard.GetNumber(), "sequence", base.GetSequence(), "error", err)
+			f.hasDiscardedBase.Store(true)
+			return f.shard.DiscardImage(ctx, base.Image)
+		} else if err != nil {
+			return err
+		}
+		check.verdict.ConfirmedSequence = sequence
+	}
+	allAnswered := f.compareBaseWithPeers(ctx, base, check)
+	if f.shard.SetBaseVerdict(base.Image, check.verdict); len(check.verdict.DifferingNodes) > 0 {
+		return f.shard.CheckBase(base.GetSequence())
+	}
+	if check.verdict.ConfirmedSequence == 0 || !allAnswered && f.options.Clock.Monotonic() < check.startTime+absentPeerTimeout {
 		return nil
 	}
-	state, now := &f.baseCheck, f.options.Clock.Monotonic()
-	if state.imageID != image.GetId() {
-		*state = baseCheckState{imageID: image.GetId(), startTime: now}
-	}
-	if now >= state.retryTime {
-		if state.err = f.judgeBaseImage(ctx, image, extent); errors.Is(state.err, errCheckPostponed) {
-			state.err = f.shard.CheckDispute(image.GetPosition().GetSequence())
-		} else {
-			state.retryTime = f.options.Clock.Monotonic() + maintenancePeriod*f.options.FlushInterval
-		}
-	}
-	return state.err
+	f.options.Logger.Info("confirmed the image of an earlier release", "shard", f.shard.GetNumber(), "sequence", base.GetSequence())
+	return f.shard.ConfirmImage(ctx, base.Image)
 }
 
-func (f *follower) judgeBaseImage(ctx context.Context, image *vaultpb.Image, extent *vaultpb.Extent) error {
-	isConfirmed, isContradicted, allAnswered := f.compareStateWithPeers(ctx, image.GetPosition().GetSequence(), extent.GetLast().GetSequence())
-	switch {
-	case isConfirmed && !isContradicted:
-		return f.shard.ConfirmImage(ctx, image)
-	case !isConfirmed && isContradicted:
-		f.shard.DisputeBase(image)
-	case !isContradicted && !allAnswered && f.options.Clock.Monotonic() < f.baseCheck.startTime+absentPeerTimeout:
+// compareBaseWithReference returns the sequence of a checked image or of the stores' state to which base and its
+// entries lead, or zero if a gap separates it from both. It fails with history.ErrImageDiffers if base is wrong.
+func (f *follower) compareBaseWithReference(ctx context.Context, base history.UncheckedBase) (sequence uint64, err error) {
+	if base.CheckedSequence != 0 {
+		expected, err := f.shard.ComputeStateDigest(ctx, base.CheckedSequence)
+		if err != nil {
+			return 0, err
+		}
+		return base.CheckedSequence, f.shard.CompareBase(ctx, base, base.CheckedSequence, expected[:])
+	}
+	if !base.ReachesHead {
+		if head := f.shard.GetHead().GetSequence(); f.shard.IsStateChecked(head) {
+			return 0, f.shard.CompareBaseRevisions(ctx, base, head)
+		}
+		return 0, errCheckPostponed
+	}
+	if err := f.loadStoreDigest(ctx, base); err != nil {
+		return 0, err
+	}
+	sequence = f.storeDigest.GetPosition().GetSequence()
+	return sequence, f.shard.CompareBase(ctx, base, sequence, f.storeDigest.GetDigest())
+}
+
+// loadStoreDigest succeeds once storeDigest is of a position to which base and its entries lead.
+func (f *follower) loadStoreDigest(ctx context.Context, base history.UncheckedBase) error {
+	if f.storeDigest.GetPosition().GetSequence() < base.GetSequence() && f.shard.CheckFork() == nil {
+		digest := new(vaultpb.StateDigest)
+		if _, err := f.pullStoreImage(ctx, newDigestWriter(digest)); err == nil {
+			f.storeDigest = digest
+		} else if !errors.Is(err, errNoWitness) {
+			return err
+		}
+	}
+	position := f.storeDigest.GetPosition()
+	if position.GetSequence() < base.GetSequence() || position.GetSequence() > base.LastSequence {
 		return errCheckPostponed
 	}
-	if !f.baseCheck.agreesWithStores && f.isBaseOf(image, f.shard.GetHead().GetSequence()) {
-		isEqual, err := f.compareStateWithStores(ctx, image)
-		if err != nil {
-			return err
-		}
-		if f.baseCheck.agreesWithStores = isEqual; !isEqual {
-			f.options.Logger.Error("discarding a wrong image and those built on it", "shard", f.shard.GetNumber(), "sequence", image.GetPosition().GetSequence())
-			return f.shard.DiscardBase(ctx, image)
-		}
+	err := f.shard.CheckPosition(ctx, position)
+	if err != nil {
+		f.storeDigest = nil
 	}
-	if !isConfirmed && isContradicted {
-		return f.shard.CheckDispute(image.GetPosition().GetSequence())
-	}
-	return f.shard.ConfirmImage(ctx, image)
+	return err
 }
 
-// isBaseOf reports whether image is still the unchecked base, and the state at sequence depends on it.
-func (f *follower) isBaseOf(image *vaultpb.Image, sequence uint64) bool {
-	current, extent := f.shard.FindUncheckedBase()
-	return current.GetId() == image.GetId() && image.GetPosition().GetSequence() <= sequence && sequence <= extent.GetLast().GetSequence()
+// compareBaseWithPeers compares each other copy's oldest state of base's extent with this one's, and updates
+// check.verdict. It skips the copies that have agreed, or answered that they have no such state.
+func (f *follower) compareBaseWithPeers(ctx context.Context, base history.UncheckedBase, check *baseCheck) (allAnswered bool) {
+	peers, allAnswered := f.listPeers()
+	check.verdict.ComparedSequence, check.verdict.DifferingNodes = base.LastSequence, nil
+	for _, peer := range peers {
+		if differs, hasAnswered := check.peerDiffers[peer.Name]; differs || !hasAnswered {
+			if differs, err := f.compareBaseWithPeer(ctx, base, check, peer); err == nil || isOutOfRange(err) {
+				check.peerDiffers[peer.Name] = differs
+			} else {
+				allAnswered = false
+			}
+		}
+		if check.peerDiffers[peer.Name] {
+			check.verdict.DifferingNodes = append(check.verdict.DifferingNodes, peer.Name)
+		}
+	}
+	return allAnswered
 }
 
-// compareStateWithPeers compares each other copy's oldest state in [first, last] with this one's.
-func (f *follower) compareStateWithPeers(ctx context.Context, first, last uint64) (isConfirmed, isContradicted, allAnswered bool) {
+func (f *follower) compareBaseWithPeer(ctx context.Context, base history.UncheckedBase, check *baseCheck, peer Peer) (differs bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	peers, allAnswered := f.listPeers()
-	for _, peer := range peers {
-		var actual history.StateDigest
-		expected, err := peer.Client.ComputeStateDigest(ctx, f.buildImageRequest(first, last))
-		if err == nil {
-			err = f.shard.CheckPosition(ctx, expected.GetPosition())
-		}
-		if err == nil {
-			actual, err = f.shard.ComputeStateDigest(ctx, expected.GetPosition().GetSequence())
-		}
-		switch {
-		case err != nil:
-			allAnswered = allAnswered && isOutOfRange(err)
-		case bytes.Equal(actual[:], expected.GetDigest()):
-			isConfirmed = true
-		default:
-			isContradicted = true
-		}
+	request := f.buildImageRequest(base.GetSequence(), base.LastSequence)
+	expected, err := peer.Client.ComputeStateDigest(ctx, request)
+	// A node of an earlier release can only send the whole state, which is not read twice.
+	if status.Code(err) == codes.Unimplemented && !check.peerDiffers[peer.Name] {
+		expected = new(vaultpb.StateDigest)
+		err = peer.pullImage(ctx, request, newDigestWriter(expected))
 	}
-	return isConfirmed, isContradicted, allAnswered
+	if err == nil {
+		err = f.shard.CheckPosition(ctx, expected.GetPosition())
+	}
+	if err == nil {
+		err = f.shard.CompareBase(ctx, base, expected.GetPosition().GetSequence(), expected.GetDigest())
+	}
+	if errors.Is(err, history.ErrImageDiffers) {
+		return true, nil
+	}
+	return false, err
 }
 
-// compareStateWithStores reports whether image and the entries after it lead to the stores' present state.
-func (f *follower) compareStateWithStores(ctx context.Context, image *vaultpb.Image) (isEqual bool, err error) {
-	_, err = f.pullStoreImage(ctx, func(ctx context.Context, position *logentry.Position, rows history.RowBatches) error {
-		if err := f.waitForPosition(ctx, position); err != nil {
-			return err
-		}
-		var expected history.StateDigest
-		for batch, err := range rows {
+// newDigestWriter returns a function that sets result from a complete image.
+func newDigestWriter(result *vaultpb.StateDigest) imageStoreFunc {
+	return func(_ context.Context, image history.ImageContent) error {
+		var digest history.StateDigest
+		for batch, err := range image.Rows {
 			if err != nil {
 				return err
 			}
 			for _, row := range batch {
-				expected.AddRow(row.GetKey(), logentry.ComputeDigest(row.GetValue()))
+				digest.AddRow(row.GetKey(), logentry.ComputeDigest(row.GetValue()))
 			}
 		}
-		if !f.isBaseOf(image, position.GetSequence()) {
-			return errCheckPostponed
-		}
-		actual, err := f.shard.ComputeStateDigest(ctx, position.GetSequence())
-		isEqual = actual == expected
-		return err
-	})
-	if errors.Is(err, errNoWitness) {
-		err = errCheckPostponed
+		result.Position, result.Digest = image.Position, digest[:]
+		return nil
 	}
-	return isEqual, err
-}
-
-func (f *follower) waitForPosition(ctx context.Context, position *logentry.Position) error {
-	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
-	defer cancel()
-	for f.shard.GetHead().GetSequence() < position.GetSequence() {
-		if !wakeup.Sleep(ctx, f.options.FlushInterval) {
-			break
-		}
-	}
-	return f.shard.CheckPosition(ctx, position)
 }

@@ -83,5 +83,5 @@ func (f *follower) deriveEpochImage(ctx context.Context, start *logentry.Positio
 	if err != nil || index < 0 || !f.hasSource(ctx, recoveries[index]) {
 		return false, err
 	}
-	return true, f.shard.AddImage(ctx, logentry.ComputeEpochStart(recoveries[index]), f.readEpochRows(ctx, recoveries[:index+1]))
+	return true, f.shard.AddImage(ctx, f.readEpochImage(ctx, recoveries[:index+1]))
 }

@@ -28,7 +28,7 @@ func (f *follower) crossEpochBoundary(ctx context.Context) error {
 		return f.takeEpochImage(ctx, f.takeStoreImage)
 	}
 	operator, recovery := f.shard.GetState().GetPendingEpoch().GetOperator(), recoveries[index]
-	if err := f.shard.AddHeadImage(ctx, logentry.ComputeEpochStart(recovery), f.readEpochRows(ctx, recoveries[:index+1])); err != nil {
+	if err := f.shard.AddHeadImage(ctx, f.readEpochImage(ctx, recoveries[:index+1])); err != nil {
 		f.options.Logger.Warn("the epoch's first state was not derived from the archive", "shard", f.shard.GetNumber(), "epoch", recovery.GetEpoch(), "error", err)
 		return f.takeStoreImage(ctx)
 	}
@@ -80,14 +80,15 @@ func (f *follower) hasSource(ctx context.Context, recovery *logentry.RecoveryRow
 	return source != nil && f.shard.IsRestorable(source.GetSequence()) && f.shard.CheckPosition(ctx, source) == nil
 }
 
-// readEpochRows returns the first state of the last of recoveries: the archived rows of its source, with its recovery row.
+// readEpochImage returns the first state of the last of recoveries: the archived rows of its source, with its recovery row.
 // Later entries repeat the row's acceptance and merges.
-func (f *follower) readEpochRows(ctx context.Context, recoveries []*logentry.RecoveryRow) history.RowBatches {
+func (f *follower) readEpochImage(ctx context.Context, recoveries []*logentry.RecoveryRow) history.ImageContent {
 	first := proto.CloneOf(recoveries[len(recoveries)-1])
 	first.AcceptedBy, first.Trusted, first.EarlierRecoveries = "", false, recoveries[:len(recoveries)-1]
 	first.VaultCopies, first.MergedCopies, first.ReplacedCopies = nil, nil, nil
-	return history.NewScan(func(emit func([]*logentry.Row) error) error {
-		for rows, err := range f.shard.ReadAllRows(ctx, first.GetSourceEnd().GetPosition().GetSequence()) {
+	source := first.GetSourceEnd().GetPosition().GetSequence()
+	rows := history.NewScan(func(emit func([]*logentry.Row) error) error {
+		for rows, err := range f.shard.ReadAllRows(ctx, source) {
 			if err == nil {
 				err = emit(slices.DeleteFunc(rows, func(row *logentry.Row) bool { return logentry.KindOf(row.GetKey()) == logentry.KindRecovery }))
 			}
@@ -101,4 +102,5 @@ func (f *follower) readEpochRows(ctx context.Context, recoveries []*logentry.Rec
 		}
 		return emit([]*logentry.Row{{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value}})
 	})
+	return history.ImageContent{Position: logentry.ComputeEpochStart(recoveries[len(recoveries)-1]), Rows: rows, Checked: f.shard.IsStateChecked(source)}
 }

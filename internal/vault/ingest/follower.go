@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // shutdownTimeout bounds the sealing of the open segment. The next start recovers one that is left.
@@ -37,7 +38,11 @@ type follower struct {
 	lastGapCount       int
 	// differingStores maps two stores' sorted names to the monotonic time before which no image is taken from them.
 	differingStores sync.Map
-	baseCheck       baseCheckState
+	// baseChecks, by image ID, and storeDigest belong to the task that runs checkBaseImages.
+	baseChecks  map[uint64]*baseCheck
+	storeDigest *vaultpb.StateDigest
+	// hasDiscardedBase is set once that task has found a wrong image.
+	hasDiscardedBase atomic.Bool
 	// verifyTime belongs to the verification task.
 	verifyTime time.Duration
 
@@ -49,7 +54,7 @@ type follower struct {
 
 func newFollower(options *Options, shard *history.Shard) *follower {
 	now := options.Clock.Monotonic()
-	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}}
+	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}, baseChecks: map[uint64]*baseCheck{}}
 }
 
 func (f *follower) run(ctx context.Context) {

@@ -109,7 +109,7 @@ func (g *Ingester) Run(ctx context.Context) {
 		g.repeat(ctx, pollPeriod, func() { g.visitFollowers(ctx, "read epoch", (*follower).readArchivedEpoch) })
 	})
 	tasks.Go(func() {
-		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImage) })
+		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImages) })
 	})
 	tasks.Go(func() { g.repeat(ctx, pollPeriod, func() { g.refillSkippedEpochs(ctx) }) })
 	for _, peer := range g.options.Peers {

@@ -120,7 +120,7 @@ func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImage
 }
 
 func sendImage(shard *history.Shard, position *logentry.Position, stream grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error {
-	if err := stream.Send(&nodepb.SnapshotChunk{Position: position}); err != nil {
+	if err := stream.Send(&nodepb.SnapshotChunk{Position: position, Checked: shard.IsStateChecked(position.GetSequence())}); err != nil {
 		return err
 	}
 	for rows, err := range shard.ReadAllRows(stream.Context(), position.GetSequence()) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -52,12 +54,20 @@ func (f *follower) repair(ctx context.Context) error {
 		if f.shard.IsRestorable(last) {
 			last--
 		}
-		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.shard.AddImage); err != nil {
+		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.addMissingBase); err != nil {
 			return err
 		}
 	}
 	f.needsImage.Store(!f.shard.IsRestorable(f.shard.GetHead().GetSequence()))
 	return nil
+}
+
+// addMissingBase refuses an unchecked image once this copy has discarded a wrong one, of which that may be a duplicate.
+func (f *follower) addMissingBase(ctx context.Context, image history.ImageContent) error {
+	if !image.Checked && f.hasDiscardedBase.Load() {
+		return status.Errorf(codes.Unavailable, "the other copy has not checked its state at sequence=%d", image.Position.GetSequence())
+	}
+	return f.shard.AddImage(ctx, image)
 }
 
 // fillGap tries every source for the gap's first entries, then for its last ones, then the other copies for an
@@ -164,15 +174,19 @@ func (f *follower) buildImageRequest(first, last uint64) *vaultpb.ReadImageReque
 func (f *follower) pullPeerImage(ctx context.Context, request *vaultpb.ReadImageRequest, store imageStoreFunc) (added, allLack bool, err error) {
 	peers, allLack := f.listPeers()
 	for _, peer := range peers {
-		err := pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
-			return peer.Client.ReadImage(ctx, request)
-		}, store)
+		err := peer.pullImage(ctx, request, store)
 		if err == nil || !isSourceFailure(err) {
 			return err == nil, false, err
 		}
 		allLack = allLack && isOutOfRange(err)
 	}
 	return false, allLack, nil
+}
+
+func (p Peer) pullImage(ctx context.Context, request *vaultpb.ReadImageRequest, store imageStoreFunc) error {
+	return pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
+		return p.Client.ReadImage(ctx, request)
+	}, store)
 }
 
 func (f *follower) buildImageIfDue(ctx context.Context) error {

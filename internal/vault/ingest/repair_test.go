@@ -66,7 +66,7 @@ func TestEndOfAGapThatExceedsTheDataDirectoryIsBackfilled(t *testing.T) {
 	options := historytest.NewOptions(t)
 	options.FS, options.MinimumFreeBytes = stagingDisk{FS: options.FS, capacity: entryCount * documentBytes / 2}, documentBytes
 	shard := historytest.OpenArchive(t, options, 1).ListShards()[0]
-	require.NoError(t, shard.AddHeadImage(t.Context(), log.GetHead(), func(yield func([]*logentry.Row, error) bool) { yield(log.ComputeRows(entryCount), nil) }))
+	require.NoError(t, shard.AddHeadImage(t.Context(), historytest.NewCheckedImage(log.GetHead(), func(yield func([]*logentry.Row, error) bool) { yield(log.ComputeRows(entryCount), nil) })))
 
 	f := newFollower(&Options{Clock: options.Clock, Logger: options.Logger, FlushInterval: time.Hour}, shard)
 	for gap := shard.ListGaps()[0]; gap.Last.GetSequence() > 1; gap = shard.ListGaps()[0] {

@@ -161,7 +161,7 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 }
 
 // imageStoreFunc is a method of history.Shard that stores an image.
-type imageStoreFunc func(context.Context, *logentry.Position, history.RowBatches) error
+type imageStoreFunc func(context.Context, history.ImageContent) error
 
 // pullImage passes a stream's position and rows to store.
 func pullImage(ctx context.Context, open func(context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error), store imageStoreFunc) error {
@@ -171,10 +171,10 @@ func pullImage(ctx context.Context, open func(context.Context) (grpc.ServerStrea
 	if first.GetPosition() == nil {
 		return cmp.Or(err, status.Error(codes.Internal, "the image stream has no position"))
 	}
-	return store(ctx, first.GetPosition(), func(yield func([]*logentry.Row, error) bool) {
+	return store(ctx, history.ImageContent{Position: first.GetPosition(), Checked: first.GetChecked(), Rows: func(yield func([]*logentry.Row, error) bool) {
 		chunk, err, more := first, error(nil), true
 		for more && yield(chunk.GetRows(), err) {
 			chunk, err, more = next()
 		}
-	})
+	}})
 }

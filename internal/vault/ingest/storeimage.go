@@ -74,7 +74,7 @@ func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, st
 			if err != nil {
 				return status.Errorf(codes.Unavailable, "store=%s does not confirm sequence=%d: %v", witness.store.Name, image.position.GetSequence(), err)
 			}
-			return store(ctx, image.position, confirmRows(image.rows, witness.rows, writes))
+			return store(ctx, history.ImageContent{Position: image.position, Rows: confirmRows(image.rows, witness.rows, writes), Checked: true})
 		})
 	})
 	if errors.Is(err, errImagesDiffer) {
@@ -87,8 +87,8 @@ func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, st
 func (f *follower) openStoreImage(ctx context.Context, store *Store, use func(storeImage) error) error {
 	return pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
 		return store.feed.ReadImage(ctx, &nodepb.SnapshotRequest{Shard: f.shard.GetNumber()})
-	}, func(_ context.Context, position *logentry.Position, rows history.RowBatches) error {
-		return use(storeImage{store, position, rows})
+	}, func(_ context.Context, image history.ImageContent) error {
+		return use(storeImage{store, image.Position, image.Rows})
 	})
 }
 

@@ -3,12 +3,14 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -75,8 +77,8 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
 		return nil, err
 	}
-	if err := shard.CheckDispute(c.targetSequence); err != nil {
-		return nil, newPreconditionError("%w", err)
+	if err := waitForBaseCheck(ctx, shard, c.targetSequence); err != nil {
+		return nil, err
 	}
 	var watermark logentry.WatermarkRow
 	if err := c.readRow(ctx, logentry.SingletonKey(logentry.KindWatermark), c.getLastSequence(), &watermark); err != nil {
@@ -106,6 +108,22 @@ func waitForHead(ctx context.Context, shard *history.Shard, isSufficient func(*l
 	for !isSufficient(shard.GetHead()) {
 		if shard.RequestAppend(); sleep(ctx, archivePollInterval) != nil {
 			return
+		}
+	}
+}
+
+// waitForBaseCheck fails unless a restore may rely on the state at sequence. It waits at most archiveTimeout for that.
+func waitForBaseCheck(ctx context.Context, shard *history.Shard, sequence uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	for {
+		switch err := shard.CheckBase(sequence); {
+		case errors.Is(err, history.ErrBaseDisputed):
+			return newPreconditionError("%w", err)
+		case !errors.Is(err, history.ErrBaseUnchecked):
+			return err
+		case sleep(ctx, archivePollInterval) != nil:
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%w", err)
 		}
 	}
 }
@@ -157,10 +175,10 @@ func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, posit
 	}
 	if c.usesLiveRows {
 		c.scan = (&liveComparer{shard: c.shard, find: find, targetSequence: c.targetSequence, minimumSequence: sequence}).scanChanges
-	} else {
-		c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
+		return nil
 	}
-	return nil
+	c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
+	return waitForBaseCheck(ctx, c.shard, sequence)
 }
 
 // checkContinuity returns history.ErrFork if the cluster has lost archived entries without an operator's epoch, or

@@ -36,10 +36,10 @@ func IsExpirySuspended(state *vaultpb.ShardState) bool {
 	return len(state.GetLegalHolds()) > 0 || state.GetClockUnconfirmed()
 }
 
-// NeedsCheck reports whether an earlier release built the image, possibly from the index of another chain. The
-// history before such an image is what proves it right, and must not expire.
+// NeedsCheck reports whether the image may derive from one that an earlier release built from the index of another chain.
+// The history before such an image is what proves it right, and must not expire.
 func NeedsCheck(image *vaultpb.Image) bool {
-	return !image.GetChecked() && !image.GetImported() && image.GetPosition().GetSequence() > 0
+	return !image.GetChecked() && image.GetPosition().GetSequence() > 0
 }
 
 // FindOldestNeededImage returns the image that the oldest restorable second needs; everything before it may
@@ -52,11 +52,7 @@ func FindOldestNeededImage(state *vaultpb.ShardState, now time.Time) *vaultpb.Im
 	var needed *vaultpb.Image
 	windowStart := now.UnixNano() - state.GetRetention()
 	for _, image := range state.GetImages() {
-		// The later images may have been built on it, and its expiry would end the doubt about them.
-		if NeedsCheck(image) {
-			break
-		}
-		if max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
+		if !NeedsCheck(image) && max(image.GetCreateTime(), image.GetPosition().GetCommitTime()) <= windowStart {
 			needed = image
 		}
 	}

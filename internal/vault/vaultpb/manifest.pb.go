@@ -752,8 +752,8 @@ type Image struct {
 	CreateTime   int64                  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	// The rows came from a store or another copy, so no hash chain vouches for them.
 	Imported bool `protobuf:"varint,5,opt,name=imported,proto3" json:"imported,omitempty"`
-	// The rows were built from, or compared with, an index that was known to belong to this chain.
-	Checked       bool `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The entries connect the rows with the empty state, or with a state on which two stores agreed.
+	Checked       bool `protobuf:"varint,7,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,7 +1147,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\"p\n" +
 	"\x06Extent\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
-	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xce\x01\n" +
+	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\"\xd4\x01\n" +
 	"\x05Image\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12#\n" +
@@ -1155,7 +1155,7 @@ const file_internal_vault_vaultpb_manifest_proto_rawDesc = "" +
 	"\vcreate_time\x18\x04 \x01(\x03R\n" +
 	"createTime\x12\x1a\n" +
 	"\bimported\x18\x05 \x01(\bR\bimported\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\"\xbe\x01\n" +
+	"\achecked\x18\a \x01(\bR\acheckedJ\x04\b\x06\x10\a\"\xbe\x01\n" +
 	"\fPermanentGap\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05after\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04last\x12\x1f\n" +

@@ -124,3 +124,8 @@ func ReadState(t testing.TB, shard *history.Shard, sequence uint64) map[string]s
 	}
 	return state
 }
+
+// NewCheckedImage returns an image as two stores supply it.
+func NewCheckedImage(position *logentry.Position, rows history.RowBatches) history.ImageContent {
+	return history.ImageContent{Position: position, Rows: rows, Checked: true}
+}

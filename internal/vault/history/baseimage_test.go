@@ -1,0 +1,70 @@
+package history_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/history"
+)
+
+func TestUncheckedImageOfAnotherCopyReplacesNoCheckedOne(t *testing.T) {
+	f := newFixture(t, 1)
+	f.skip(30)
+	require.NoError(t, f.shard.BackfillEnd(t.Context(), 0, nil, yieldOnce(f.log.Entries[20:])))
+	wrongRow := &logentry.Row{Key: logentry.NameKey(logentry.KindAccount, "wrong"), Value: []byte{1}}
+	require.NoError(t, f.shard.AddImage(t.Context(), history.ImageContent{Position: f.log.Positions[20], Rows: yieldOnce(append(f.log.ComputeRows(20), wrongRow))}))
+	f.requireState(30)
+	require.NoError(t, f.shard.CheckBase(30))
+	require.ErrorIs(t, f.shard.CheckBase(29), history.ErrBaseUnchecked)
+
+	base := f.shard.ListUncheckedBases()[0]
+	require.EqualValues(t, 30, base.CheckedSequence)
+	expected, err := f.shard.ComputeStateDigest(t.Context(), 30)
+	require.NoError(t, err)
+	require.ErrorIs(t, f.shard.CompareBase(t.Context(), base, 30, expected[:]), history.ErrImageDiffers)
+}
+
+func TestDisputedHistoryExpiresAfterAnImageOfAConfirmedState(t *testing.T) {
+	f := newFixture(t, 1)
+	f.generate(10)
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce(f.log.ComputeRows(10))}))
+	f.write(10)
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	base := f.shard.ListUncheckedBases()[0]
+	require.Zero(t, base.CheckedSequence)
+
+	f.shard.SetBaseVerdict(base.Image, history.BaseVerdict{ConfirmedSequence: 15, ComparedSequence: 20, DifferingNodes: []string{"b1"}})
+	require.ErrorIs(t, f.shard.CheckBase(14), history.ErrBaseDisputed)
+	require.NoError(t, f.shard.BuildImage(t.Context()))
+	f.clock.Advance(15 * day)
+	require.NoError(t, f.shard.EnforceRetention(t.Context()))
+	require.Empty(t, f.shard.ListUncheckedBases())
+	f.requireState(20)
+}
+
+func TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage(t *testing.T) {
+	for _, hasLaterWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_later_write=", hasLaterWrite), func(t *testing.T) {
+			f := newFixture(t, 1)
+			putRow := func(key []byte, row interface{ MarshalVT() ([]byte, error) }) []byte {
+				value, err := row.MarshalVT()
+				require.NoError(t, err)
+				return f.log.Add(&logentry.Entry{CommitTime: f.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{{Key: key, Value: value}}})
+			}
+			putRow(logentry.NameKey(logentry.KindAccount, "missing"), &logentry.AccountRow{Revision: 1})
+			require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce([]*logentry.Row{})}))
+			var expected error
+			if hasLaterWrite {
+				expected = history.ErrImageDiffers
+				require.NoError(t, f.shard.Append(t.Context(), [][]byte{putRow(logentry.NameKey(logentry.KindAccount, "later"), &logentry.AccountRow{Revision: 2})}))
+			}
+			putRow(logentry.SingletonKey(logentry.KindRecovery), &logentry.RecoveryRow{Epoch: 1, StartSequence: 2})
+			require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
+			f.skip(0)
+			require.ErrorIs(t, f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence()), expected)
+		})
+	}
+}
