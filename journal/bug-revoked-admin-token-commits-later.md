@@ -51,13 +51,15 @@ Comparing the most likely times instead would refuse every token's writes wherev
 (`TestFenceOutlastsADeadlineThatTheClocksProlong`, `TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree`).
 A further test restarted the revoking gateway, which then knew no span. So it must also have an agreed time.
 
-## Expiry and overlapping withdrawals
+## Operators, expiry and overlapping withdrawals
 
 | Case | Fix | Not chosen |
 |---|---|---|
+| An operator's certificate was denied while its write was in transit. | The write names its certificate, and the leader consults its own deny list. | A deadline: wrong clocks could lock the operator out, and a paced import that takes longer would start over. |
 | The admin token expired while its write was in transit. | The leader compares the expiry in the principal's name with the entry's time. | Lowering the deadline: the fences derive the time of the check from it. |
 | A second withdrawal found the scope already gone, and so fenced nothing, while the first one's gateway was slow or dead. | A name that loses a scope to write or revoke, also to a restore, keeps a row. Every later withdrawal from it fences. | Fencing every account: each deletion would need every shard. A row that expires: the first entry may commit long after its commit time. |
 
 **Tests.** `TestNoWriteCommitsAfterItsAdminTokenHasExpired`, on processes, and `TestSecondOfTwoOverlappingWithdrawalsRequestsAFence`. Both were marked as failing.
+`TestNoWriteCommitsAfterItsOperatorCertificateIsDenied`, on processes, failed before the fix. It replaces a marked test that only required a deadline.
 
-**Cost.** One permanent row for each such name, which earlier releases store without reading it. Each later write of that account's scopes delays its tokens by about 100 ms.
+**Cost.** About 120 bytes in each request of a certificate between nodes. A deny list that only gateways have does not stop such a write. One permanent row for each such name, which earlier releases store without reading it. Each later write of that account's scopes delays its tokens by about 100 ms.

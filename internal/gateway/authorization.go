@@ -19,6 +19,7 @@ type authorization struct {
 }
 
 // computeDeadline returns nodepb.WriteRequest.authorization_deadline. An operator's write has none, so that it depends on no clock.
+// The leader checks its certificate against its own deny list instead.
 func (a authorization) computeDeadline() int64 {
 	if a.principal.GetOperator() {
 		return 0

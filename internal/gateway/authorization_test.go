@@ -4,23 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
 func TestClientCertificateHasAnAuthorizationDeadline(t *testing.T) {
 	checked := authorization{principal: &nodepb.Principal{Name: "client:job"}, startTime: 1}
 	require.Equal(t, 1+int64(registry.AuthorizationLifetime), checked.computeDeadline())
-}
-
-// Without one, a write that waits at a leader can commit up to a minute after its certificate is denied.
-func TestOperatorHasAnAuthorizationDeadline(t *testing.T) {
-	deadline := authorization{principal: &nodepb.Principal{Operator: true}, startTime: 1}.computeDeadline()
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, deadline) })
 }
 
 func TestCallerIsAuthenticatedAgainForANewLeaderOrAfterAWait(t *testing.T) {

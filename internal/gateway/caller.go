@@ -163,11 +163,13 @@ func (c *caller) filterSendTime(sendTime int64) int64 {
 
 func (c *caller) authenticate(ctx context.Context, sendTime int64) (*nodepb.Principal, error) {
 	if c.adminToken == "" {
-		identity, _, err := c.verifyCertificate()
+		identity, validity, err := c.verifyCertificate()
 		if err != nil {
 			return nil, err
 		}
-		return buildCertificatePrincipal(identity), nil
+		principal := buildCertificatePrincipal(identity)
+		principal.DenyEntries = validity.DenyEntries
+		return principal, nil
 	}
 	finished, err := c.gateway.runCheck(ctx, nil, c.adminToken, c.gateway.readClocks(), sendTime)
 	if err == nil {

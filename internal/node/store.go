@@ -59,6 +59,7 @@ func (n *node) buildStoreOptions() store.Options {
 		ClusterID:       n.credentials.Identity().ClusterID,
 		Topology:        n.topology,
 		IdentifyCaller:  n.credentials.IdentifyCaller,
+		IsDenied:        n.credentials.IsDenied,
 		HasRecentChecks: func() bool { return n.gateway != nil && n.gateway.HasRecentChecks() },
 		OpenMetadataStateMachine: func(*multiraft.Replica) (multiraft.StateMachine, error) {
 			return placement.OpenMetadataState(n.topology, n.directory.locate(metadataFileName))

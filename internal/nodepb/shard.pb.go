@@ -35,7 +35,9 @@ type Principal struct {
 	// Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,5,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
 	// The account of an admin token.
-	Account       string `protobuf:"bytes,10,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,10,opt,name=account,proto3" json:"account,omitempty"`
+	// The deny list entries that reject its certificate.
+	DenyEntries   []string `protobuf:"bytes,11,rep,name=deny_entries,json=denyEntries,proto3" json:"deny_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Principal) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *Principal) GetDenyEntries() []string {
+	if x != nil {
+		return x.DenyEntries
+	}
+	return nil
 }
 
 type WriteRequest struct {
@@ -2960,7 +2969,7 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xd8\x01\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xfb\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
@@ -2968,7 +2977,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16revocations_per_minute\x18\x04 \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
 	"\aaccount\x18\n" +
-	" \x01(\tR\aaccount\"\xe2\x04\n" +
+	" \x01(\tR\aaccount\x12!\n" +
+	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\xe2\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +

@@ -172,19 +172,24 @@ func (c *Credentials) Identify(chain []*x509.Certificate) (Identity, error) {
 type Validity struct {
 	trust  *trust
 	expiry time.Time
+	// DenyEntries has each deny list entry that would reject the chain. It must not be modified.
+	DenyEntries []string
 }
 
 // IdentifyWithValidity is Identify for a caller that retains the result for as long as IsCurrent allows.
 func (c *Credentials) IdentifyWithValidity(chain []*x509.Certificate) (Identity, Validity, error) {
 	current := c.current.Load()
 	result, err := current.getVerification(chain, time.Now())
-	return result.identity, Validity{trust: current, expiry: result.expiry}, err
+	return result.identity, Validity{trust: current, expiry: result.expiry, DenyEntries: result.denyEntries}, err
 }
 
 // IsCurrent reports whether the chain is unexpired at now, and the CAs and the deny list have not been reloaded.
 func (c *Credentials) IsCurrent(validity Validity, now time.Time) bool {
 	return validity.trust == c.current.Load() && !now.After(validity.expiry)
 }
+
+// IsDenied reports whether the deny list has one of Validity.DenyEntries, which another process may have computed.
+func (c *Credentials) IsDenied(entry string) bool { return c.current.Load().denied[entry] }
 
 // IdentifyCaller is Identify for the caller of a gRPC method.
 func (c *Credentials) IdentifyCaller(ctx context.Context) (Identity, error) {

@@ -64,6 +64,8 @@ type trust struct {
 type verification struct {
 	identity Identity
 	expiry   time.Time
+	// denyEntries omits those of the CA.
+	denyEntries []string
 }
 
 func parseTrust(files Files, contents fileContents) (*trust, error) {
@@ -148,7 +150,11 @@ func (t *trust) verify(chain []*x509.Certificate, now time.Time) (verification, 
 	if slices.ContainsFunc(verifiedChains[0], t.denied.contains) {
 		return verification{}, errors.New("the certificate is on the deny list")
 	}
-	return verification{identity: identity, expiry: findEarliestExpiry(verifiedChains[0])}, nil
+	result := verification{identity: identity, expiry: findEarliestExpiry(verifiedChains[0])}
+	for _, certificate := range verifiedChains[0][:len(verifiedChains[0])-1] {
+		result.denyEntries = append(result.denyEntries, FormatSerial(certificate), FormatFingerprint(certificate))
+	}
+	return result, nil
 }
 
 // newPool never returns nil, which x509 would take to mean the system's roots.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,9 @@ func (f *authorizationFences) isFenced(now time.Duration, principal *nodepb.Prin
 
 // isAuthorizationStale reports whether the gateway must check the credential of a write again.
 func (s *Store) isAuthorizationStale(request *nodepb.WriteRequest, receiveTime time.Duration) bool {
+	if slices.ContainsFunc(request.GetPrincipal().GetDenyEntries(), s.options.IsDenied) {
+		return true
+	}
 	deadline := request.GetAuthorizationDeadline()
 	return deadline != 0 && (s.options.MajorityTime.Read().Earliest > deadline ||
 		s.authorizationFences.isFenced(s.options.Clock.Monotonic(), request.GetPrincipal(), deadline, receiveTime))

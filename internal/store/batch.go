@@ -77,7 +77,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				}
 				// The gateway checks the credential again, and repeats the call.
 				if s.isAuthorizationStale(request, receiveTime) || environment.MayAdminTokenBeExpired(request.GetPrincipal().GetName()) {
-					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago")
+					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago, or the store's deny list has it")
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
 				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil &&

@@ -38,6 +38,8 @@ type Options struct {
 	Topology  *topology.Cache
 	// IdentifyCaller is pki.Credentials.IdentifyCaller. It names the vault copy of an acknowledgement.
 	IdentifyCaller func(ctx context.Context) (pki.Identity, error)
+	// IsDenied is pki.Credentials.IsDenied. It is required if a principal has deny entries.
+	IsDenied func(entry string) bool
 	// OpenMetadataStateMachine is multiraft.Options.OpenStateMachine for MetadataGroup.
 	OpenMetadataStateMachine func(replica *multiraft.Replica) (multiraft.StateMachine, error)
 	// Raft configures the host. Open sets its StoreID, Directory, OpenStateMachine, FS, Logger and Metrics.
