@@ -72,3 +72,7 @@ now allows that. This is a guess. A later failure at a load average near 400 was
 
 `TestFullDisksKeepServingAndDeletesFreeThem` once waited in vain for 210 MiB on one store. Its log shows it above the minimum of 200 MiB again at about the time of the deletes, and only a low store reclaims at once.
 Reclaiming up to twice the minimum would compact the whole database continuously under ordinary writes. The test keeps its threshold, and writes to such a store until it is low.
+
+## A target time before the epoch's image
+
+`TestRestoreReappliesARevocationThatARollbackLost` chose its target 0.3 s before a copy had taken the new epoch's image, and the vault rightly refused it. The test now waits for that image.

@@ -2,6 +2,7 @@ package tests
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +37,8 @@ func TestRestoreReappliesARevocationThatARollbackLost(t *testing.T) {
 		c.writeVersion("second epoch")
 	}
 	c.waitForAlarm("fork", false)
+	// The alarm ends before a copy has the image at which the new epoch's restorable interval starts.
+	c.waitForArchive(time.Now())
 
 	var report struct {
 		RevocationsReapplied int `json:"revocations_reapplied"`
