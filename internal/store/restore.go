@@ -163,7 +163,7 @@ func (s *restoreApplyService) ApplyLostRevocations(ctx context.Context, request 
 
 func (s *restoreApplyService) ReadLiveRows(request *nodepb.ReadLiveRowsRequest, stream nodepb.RestoreApplyService_ReadLiveRowsServer) error {
 	kind := logentry.Kind(request.GetKind())
-	if request.GetKind() > math.MaxUint8 || !kind.IsRestorable() && kind != logentry.KindSecretID && !slices.Contains(registry.RevocationKinds, kind) {
+	if request.GetKind() > math.MaxUint8 || !kind.IsRestorable() && kind != logentry.KindSecretID && kind != logentry.KindWatermark && !slices.Contains(registry.RevocationKinds, kind) {
 		return status.Errorf(codes.InvalidArgument, "kind=%#x is not restorable and not a revocation", request.GetKind())
 	}
 	names := registry.NameRange{Start: string(request.GetStart()), End: string(request.GetEnd())}

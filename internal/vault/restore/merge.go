@@ -95,13 +95,12 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery
 	}
 	defer m.mergeSlots.Release(1)
 	find, number, epoch := m.options.FindLeader, shard.GetNumber(), recovery.GetEpoch()
-	var watermark logentry.WatermarkRow
-	if c := (&comparison{shard: shard}); c.getLastSequence() > 0 {
-		// Without the watermark, the shard gets the revocations of expired tokens too, and ignores them.
-		_ = c.readRow(ctx, logentry.SingletonKey(logentry.KindWatermark), c.getLastSequence(), &watermark)
+	watermark, err := find.readLiveWatermark(ctx, number)
+	if err != nil {
+		return err
 	}
-	comparer := &revocationComparer{shard: shard, find: find, endSequence: math.MaxUint64, expiredThrough: token.Expiry(watermark.GetExpiry())}
-	err := comparer.sendBatches(ctx, registry.LostRowKinds, func(rows []*logentry.Row, extentEnds []*logentry.Position) error {
+	comparer := &revocationComparer{shard: shard, find: find, endSequence: math.MaxUint64, expiredThrough: watermark}
+	err = comparer.sendBatches(ctx, registry.LostRowKinds, func(rows []*logentry.Row, extentEnds []*logentry.Position) error {
 		request := &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows}
 		for _, end := range extentEnds {
 			request.LatestCommitTimes = append(request.LatestCommitTimes, end.GetCommitTime())
@@ -122,6 +121,22 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery
 		})
 	}
 	return err
+}
+
+// readLiveWatermark returns the shard's expiry watermark, which a recovery may have taken back below the archived one.
+func (find FindLeaderFunc) readLiveWatermark(ctx context.Context, shard uint32) (token.Expiry, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := openLiveStream(ctx, find, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindWatermark)})
+	if status.Code(err) == codes.InvalidArgument {
+		// A leader of an earlier release then gets the revocations of expired tokens too, and ignores them.
+		return 0, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("read watermark: shard=%d: %w", shard, err)
+	}
+	var row logentry.WatermarkRow
+	err = row.UnmarshalVT(stream.row.GetValue())
+	return token.Expiry(row.GetExpiry()), err
 }
 
 // isNewerThanALoss reports whether this storage began to archive the shard after writes that a recovery may have lost.
