@@ -785,7 +785,7 @@ type RevocationRow struct {
 	// Set if only principals with these prefixes have revoked a never-issued ID. Sorted.
 	RevokerPrefixes []string `protobuf:"bytes,10,rep,name=revoker_prefixes,json=revokerPrefixes,proto3" json:"revoker_prefixes,omitempty"`
 	// When the revocation of a name or prefix first committed, which orders it against another history with the same
-	// sequences. Zero for a token ID, and if an earlier release wrote the row.
+	// sequences. Zero for a token ID other than a wildcard, and if an earlier release wrote the row.
 	CommitTime int64 `protobuf:"fixed64,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// A recovery had lost this revocation of a token ID, and with it the result of its request.
 	Reapplied     bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`

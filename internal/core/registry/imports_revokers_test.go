@@ -10,7 +10,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -28,17 +27,42 @@ func TestRecoveryReappliesNoRevocationThatAnImportHasRemoved(t *testing.T) {
 	f := newFixture(t)
 	id, sequence := f.importAfterUnauthorizedRevocation()
 	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", SourceEnd: new(logentry.HistoryEnd)})
-	for offset, expected := range []tessalyv1.RecordState{stateActive, stateRevoked} {
-		revocation := buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id), sequence+uint64(offset))
-		f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{revocation}})
-		require.Equal(t, expected, f.getToken(id.String()).GetState())
-	}
+	f.mergeIDRevocation(id, sequence, "other/")
+	require.Equal(t, stateActive, f.getToken(id.String()).GetState())
+	f.mergeIDRevocation(id, sequence, "a", "other/")
+	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
+}
+
+func (f *fixture) mergeIDRevocation(id token.ID, sequence uint64, revokerPrefixes ...string) {
+	value, err := (&logentry.RevocationRow{Sequence: sequence, RevokerPrefixes: revokerPrefixes}).MarshalVT()
+	require.NoError(f.t, err)
+	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{{Key: logentry.IDKey(logentry.KindTokenRevocation, id), Value: value}}})
 }
 
 func TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery(t *testing.T) {
 	f := newFixture(t)
 	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", MissingUntil: f.Now.UnixNano()})
 	id, _ := f.importAfterUnauthorizedRevocation()
-	actual := f.getToken(id.String()).GetState()
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateActive, actual) })
+	require.Equal(t, stateActive, f.getToken(id.String()).GetState())
+}
+
+func TestRevokerOfAPrefixHidesNoLostRevocation(t *testing.T) {
+	for name, mergeLostRow := range map[string]func(*fixture, token.ID){
+		"without a prefix":        func(f *fixture, id token.ID) { f.mergeIDRevocation(id, 1) },
+		"of the account's prefix": func(f *fixture, id token.ID) { f.mergeIDRevocation(id, 1, "a") },
+		"of a lost issuance": func(f *fixture, id token.ID) {
+			f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{buildRevocation(t, logentry.IDKey(logentry.KindTokenMarker, id), 1)}})
+		},
+	} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", MissingUntil: f.Now.UnixNano()})
+		id := buildImportedID("secret", "a", token.ExpiryAt(f.Now.Add(time.Hour)))
+		f.requireOutcome(committed, newClient("tessaly:revoke:other/"), revokeToken(id.String()))
+		mergeLostRow(f, id)
+		f.submitImportStep(id, &tessalyv1.ImportStep{Token: &tessalyv1.ImportedToken{Account: "a"}})
+		_, isRevoked, err := f.Get(logentry.IDKey(logentry.KindTokenRevocation, id))
+		require.NoError(t, err)
+		assert.True(t, isRevoked, name)
+	}
 }

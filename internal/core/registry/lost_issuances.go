@@ -136,14 +136,16 @@ func (s *issuanceScanner) flushRows() error {
 func (r *restorer) blockLostIssuance(issuance lostRevocation) (name string) {
 	id := issuance.key.TokenID
 	marker := r.getMarker(id)
-	if marker.GetAccount() == "" {
+	// A revocation of the ID blocks an import only if it has no revoker prefixes, which the call below removes.
+	if marker.GetAccount() == "" && !r.isIDRevoked(id) {
 		if marker == nil && id.Expiry() > r.getWatermark() {
 			r.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
 		}
 		return ""
 	}
 	// A token that both histories have deleted need not have been lost.
-	if record := r.getTokenRecord(id); record == nil && !mayAnyHaveLost(r.getRecovery(), issuance.sequence) || record != nil && record.row.GetCreatedSequence() <= issuance.sequence {
+	if record := r.getTokenRecord(id); record == nil && marker.GetAccount() != "" && !mayAnyHaveLost(r.getRecovery(), issuance.sequence) ||
+		record != nil && record.row.GetCreatedSequence() <= issuance.sequence {
 		return ""
 	}
 	issuance.key.Kind = logentry.KindTokenRevocation

@@ -46,9 +46,6 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		row.Trusted = row.GetTrusted() && !isApplied
 	}
 	for _, revocation := range revocations {
-		if r.isDisregarded(revocation) {
-			continue
-		}
 		// An earlier release may have started the epoch below the sequences of an abandoned one.
 		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) && !r.isDeletedIssuance(revocation) {
 			row.Trusted = false

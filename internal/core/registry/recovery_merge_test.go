@@ -74,8 +74,7 @@ func TestMergeOmitsARevocationThatAnImportOfTheEpochDisregarded(t *testing.T) {
 	value, err := marker.MarshalVT()
 	require.NoError(t, err)
 	f.Commit([]*logentry.Mutation{{Key: logentry.IDKey(logentry.KindTokenMarker, id), Value: value}})
-	revocation := buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id), marker.GetUnauthorizedRevocationSequence())
-	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{revocation}})
+	f.mergeIDRevocation(id, marker.GetUnauthorizedRevocationSequence(), "other/")
 	require.Equal(t, stateActive, f.getToken(idText).GetState())
 }
 

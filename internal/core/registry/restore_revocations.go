@@ -175,14 +175,14 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	kind, row := revocation.key.Kind, revocation.buildRow()
 	if kind == logentry.KindTokenRevocation {
 		id := revocation.key.TokenID
-		isMissing := id.Expiry() > r.getWatermark() && !r.isIDRevoked(id)
-		if id.IsWildcardID() {
-			row.RevokerPrefixes, isMissing = r.mergeWildcardPrefixes(id, revocation.revokerPrefixes)
-		}
-		if !isMissing {
+		prefixes, isMissing := r.mergeWildcardPrefixes(id, revocation.revokerPrefixes)
+		if !isMissing || id.Expiry() <= r.getWatermark() {
 			return ""
 		}
 		marker := r.getMarker(id)
+		if marker.GetAccount() == "" {
+			row.RevokerPrefixes = prefixes
+		}
 		if marker == nil {
 			r.putRow(logentry.IDKey(logentry.KindTokenMarker, id), &logentry.TokenMarkerRow{})
 		} else if r.isDisregarded(revocation) {
@@ -213,10 +213,10 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	return name
 }
 
-// isDisregarded reports whether an import has removed the revocation of an ID, which must have its original sequence.
+// isDisregarded reports whether an import has removed a revocation of the ID, and this one's principals could not revoke that token either.
 func (r *restorer) isDisregarded(revocation lostRevocation) bool {
-	return revocation.key.Kind == logentry.KindTokenRevocation && revocation.sequence != 0 &&
-		r.getMarker(revocation.key.TokenID).GetUnauthorizedRevocationSequence() == revocation.sequence
+	marker := r.getMarker(revocation.key.TokenID)
+	return marker.GetUnauthorizedRevocationSequence() != 0 && !IsUnderRevokerPrefixes(marker.GetAccount(), revocation.revokerPrefixes)
 }
 
 func (l lostRevocation) buildRow() *logentry.RevocationRow {

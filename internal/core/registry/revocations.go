@@ -3,7 +3,6 @@ package registry
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -89,11 +88,8 @@ func (e *evaluator) findUnauthorizedRevocation(id token.ID, name string) uint64 
 	if IsUnderRevokerPrefixes(name, row.GetRevokerPrefixes()) {
 		return 0
 	}
-	// This row hides an authorized revocation that a recovery has lost. One without a prefix has left a KindSecretID row, and one
-	// with a prefix is possible only for an ID that could have been issued then.
-	recovery := e.getRecovery()
-	if _, found := e.getBoundID(logentry.KindSecretID, id.Digest().ID()); found ||
-		recovery.GetEpoch() != 0 && checkLifetime(id, time.Unix(0, recovery.GetMissingUntil()), e.Limits.MaxTokenLifetime) == nil {
+	// A principal without a prefix has left this row with a revocation that a recovery may have lost.
+	if _, found := e.getBoundID(logentry.KindSecretID, id.Digest().ID()); found {
 		return 0
 	}
 	return row.GetSequence()

@@ -26,17 +26,13 @@ func IsUnderRevokerPrefixes(name string, prefixes []string) bool {
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// mergeWildcardPrefixes returns the revoker prefixes of a wildcard ID after a further revocation, and whether its row lacks any of them.
+// mergeWildcardPrefixes returns the revoker prefixes of a wildcard or never-issued ID after a further revocation, and whether its row lacks any of them.
 func (t *transaction) mergeWildcardPrefixes(id token.ID, prefixes []string) (merged []string, isMissing bool) {
 	var earlier logentry.RevocationRow
-	found := t.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &earlier)
-	if found && len(earlier.GetRevokerPrefixes()) == 0 {
-		return nil, false
-	} else if len(prefixes) == 0 {
-		return nil, true
+	if !t.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &earlier) {
+		return slices.Compact(slices.Sorted(slices.Values(prefixes))), true
 	}
-	merged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.GetRevokerPrefixes(), prefixes))))
-	return merged, len(merged) > len(earlier.GetRevokerPrefixes())
+	return logentry.MergeRevokerPrefixes(earlier.GetRevokerPrefixes(), prefixes)
 }
 
 // revokeWildcardID charges no quota: the secret has an alias, or a tombstone for which that was charged.
@@ -50,7 +46,7 @@ func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
 	}
 	// A repeat is written too, so that the history has each revoker.
 	merged, _ := e.mergeWildcardPrefixes(id, prefixes)
-	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: merged})
+	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RevokerPrefixes: merged})
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
 }
 

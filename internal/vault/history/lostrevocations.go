@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -14,6 +15,7 @@ import (
 
 // Revocation is the highest sequence with which a revocation row was ever archived, and the row with that sequence.
 type Revocation struct {
+	// Value has the revoker prefixes of all versions.
 	Key, Value []byte
 	Sequence   uint64
 	// CommitTime is the latest of all versions, and is in Value too. It is another version's if two histories have used the same sequences.
@@ -42,6 +44,7 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 		return r.scanRows(ctx, start, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
 			var newest Revocation
 			var latestCommitTime int64
+			var revokerPrefixes, newestPrefixes []string
 			for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
 				version, err := c.readVersion()
 				if c.step(); err != nil {
@@ -64,16 +67,20 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 				}
 				if sequence < end {
 					latestCommitTime = max(latestCommitTime, row.GetCommitTime())
+					if revokerPrefixes, _ = logentry.MergeRevokerPrefixes(revokerPrefixes, row.GetRevokerPrefixes()); newest.Key == nil {
+						revokerPrefixes = row.GetRevokerPrefixes()
+					}
 				}
 				if sequence < end && cmp.Or(cmp.Compare(sequence, newest.Sequence), cmp.Compare(extentEnd.GetSequence(), newest.ExtentEnd.GetSequence())) > 0 {
 					newest = Revocation{Key: version.Key, Value: version.Value, Sequence: sequence, CommitTime: row.GetCommitTime(), ExtentEnd: extentEnd}
+					newestPrefixes = row.GetRevokerPrefixes()
 				}
 			}
 			if newest.Key == nil {
 				return nil
 			}
-			if newest.CommitTime < latestCommitTime {
-				value, err := (&logentry.RevocationRow{Sequence: newest.Sequence, CommitTime: latestCommitTime}).MarshalVT()
+			if newest.CommitTime < latestCommitTime || !slices.Equal(newestPrefixes, revokerPrefixes) {
+				value, err := (&logentry.RevocationRow{Sequence: newest.Sequence, CommitTime: latestCommitTime, RevokerPrefixes: revokerPrefixes}).MarshalVT()
 				if err != nil {
 					return err
 				}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -107,9 +108,19 @@ func (l *liveRevocations) covers(revocation history.Revocation) (bool, error) {
 			return false, err
 		}
 	}
+	if !bytes.Equal(l.stream.row.GetKey(), revocation.Key) {
+		return false, nil
+	}
 	// A secret may have been imported again under another ID.
-	isSameValue := logentry.KindOf(revocation.Key) != logentry.KindSecretID || bytes.Equal(l.stream.row.GetValue(), revocation.Value)
-	return bytes.Equal(l.stream.row.GetKey(), revocation.Key) && isSameValue, nil
+	if isSameValue := bytes.Equal(l.stream.row.GetValue(), revocation.Value); isSameValue || logentry.KindOf(revocation.Key) == logentry.KindSecretID {
+		return isSameValue, nil
+	}
+	var live, archived logentry.RevocationRow
+	if err := errors.Join(live.UnmarshalVT(l.stream.row.GetValue()), archived.UnmarshalVT(revocation.Value)); err != nil {
+		return false, fmt.Errorf("decode revocation: key=%x: %w", revocation.Key, err)
+	}
+	_, isWider := logentry.MergeRevokerPrefixes(live.GetRevokerPrefixes(), archived.GetRevokerPrefixes())
+	return !isWider, nil
 }
 
 // sendBatches passes the lost rows to send, each with its history.Revocation.ExtentEnd.
