@@ -4,12 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T) {
@@ -30,6 +27,7 @@ func TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T)
 	c.startNodes(c.listVaultNodes()...)
 	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "vault", "epoch", "open").Run() })
-	isValid := c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*refusalTimeout)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isValid) })
+	for _, name := range c.listGateways() {
+		require.True(t, c.checkUntilAnswered(c.openGatewayClient(name), subject.Token).Valid, "gateway=%s", name)
+	}
 }

@@ -39,3 +39,11 @@ func TestVaultEvidenceLastsUntilItIsWithdrawnOrSettled(t *testing.T) {
 		require.Equal(t, test.expected, cache.IsContradicted(0), name)
 	}
 }
+
+func TestOnlyARecoveryFromBeforeTheBootstrapCountsAsAFork(t *testing.T) {
+	for originTime, expected := range map[int64]bool{0: false, 40: false, 60: true} {
+		actual := demoteFormerRecoveries([]*nodepb.Contradiction{{CommitTime: 50}, {Epoch: 7, CommitTime: 50}}, originTime, true)
+		require.Equal(t, expected, actual[0].GetProvisional(), "origin_time=%d", originTime)
+		require.False(t, actual[1].GetProvisional())
+	}
+}
