@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -125,6 +127,18 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 		c.startNodes(stores...)
 		c.waitUntilVerified(stores...)
 	}
+}
+
+// Without a witness, the stores see exactly what they saw before the revocation.
+func TestRolledBackStoresRefuseBeforeAWitnessReachesThem(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	rollBack := c.saveStores()
+	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	rollBack()
+	isValid := c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 30*time.Second)
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
 }
 
 func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {

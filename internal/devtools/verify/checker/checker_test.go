@@ -227,15 +227,32 @@ func TestRestoreResult(t *testing.T) {
 			s.add(55, 56, history.UpdateAccount, history.Request{Enable: true})
 		}
 	}
+	// Token u names a scope that its account lacks at the target time, and regains after the fence.
+	addScopeAfterFence := func(actual history.State) func(*script) {
+		return func(s *script) {
+			s.add(22, 23, history.UpdateAccount, history.Request{Scope: "a b"})
+			s.add(24, 25, history.IssueToken, history.Request{NewTokenID: "u", Scope: "b"})
+			s.add(26, 27, history.UpdateAccount, history.Request{Scope: "a"})
+			s.add(30, 31, history.DeleteToken, history.Request{TokenID: "u"})
+			s.addRestore(50, 70, 29)
+			s.add(55, 56, history.UpdateAccount, history.Request{Scope: "a b"})
+			check := s.addCheck(80, 81, actual)
+			if check.Request.TokenID = "u"; actual == history.StateActive {
+				check.Result.Scope = "b"
+			}
+		}
+	}
 	runScripts(t, map[string]scriptCase{
-		"keeps a deletion under an enable": {build: enableAfterFence(history.StateAbsent)},
-		"revives a token under an enable":  {enableAfterFence(history.StateActive), []string{RestoreResult}},
-		"undoes a deletion":                {build: restoreDeletion(29, history.StateActive)},
-		"misses a deletion":                {restoreDeletion(29, history.StateAbsent), []string{RestoreResult}},
-		"includes the target time":         {build: restoreDeletion(30, history.StateAbsent)},
-		"excludes the target time":         {restoreDeletion(30, history.StateActive), []string{RestoreResult}},
-		"keeps a write after the fence":    {build: disableAfterFence(history.StateDisabled)},
-		"reverts a write after the fence":  {disableAfterFence(history.StateActive), []string{RestoreResult}},
+		"keeps a deletion under a regained scope": {build: addScopeAfterFence(history.StateAbsent)},
+		"revives a token under a regained scope":  {addScopeAfterFence(history.StateActive), []string{RestoreResult}},
+		"keeps a deletion under an enable":        {build: enableAfterFence(history.StateAbsent)},
+		"revives a token under an enable":         {enableAfterFence(history.StateActive), []string{RestoreResult}},
+		"undoes a deletion":                       {build: restoreDeletion(29, history.StateActive)},
+		"misses a deletion":                       {restoreDeletion(29, history.StateAbsent), []string{RestoreResult}},
+		"includes the target time":                {build: restoreDeletion(30, history.StateAbsent)},
+		"excludes the target time":                {restoreDeletion(30, history.StateActive), []string{RestoreResult}},
+		"keeps a write after the fence":           {build: disableAfterFence(history.StateDisabled)},
+		"reverts a write after the fence":         {disableAfterFence(history.StateActive), []string{RestoreResult}},
 		"grants what neither end state grants": {func(s *script) {
 			s.add(30, 31, history.UpdateAccount, history.Request{Disable: true})
 			s.addRestore(50, 70, 15)
