@@ -60,13 +60,15 @@ In each row but the third, the stores that run have the same disks, memory and m
 | A has a seal and its mark, C is back, and B is down. **This served before.** | B is only cut off. If A went on with C, B would later confirm a copy of the sealed disk. |
 | A missed the bootstrap and has rebooted. | A resumed with C, committed, and returned on a disk from before the bootstrap. |
 
-One wrong answer is new. A stops with a seal, B is cut off and keeps running, and the operator trusts a *backup* of A, which has no seal, together with C. Within 20 minutes of the stop, C fails, A boots from
-the sealed disk, and A and B reach each other but no node or vault copy that knows of the epoch. They serve the abandoned history. To both that is an orderly reboot during C's outage, and neither store of the recovery knew of the seal.
-Both recovery commands therefore say that the unreachable stores must be stopped.
+Seals also caused [a wrong answer after a recovery](bug-seal-outlived-a-recovery.md), whose fix adds one more wait.
+
+One exit is new. Two copies of a sealed disk boot in turn. The first reaches only C and is never verified, and the second resumes with B in a lower incarnation. When C returns, it names the higher one, and the store exits as if a
+duplicate had started. Its supervisor restarts it, and nothing is lost; without a seal it would not have served at all. The store could take a much higher incarnation once B has confirmed the seal, but its other replicas may already run in the first. That was not built.
+`TestResumedSealedDiskOutlastsAnIncarnationThatWasNeverVerified` marks it, and the simulation's seal faults allow one such restart.
 
 ## Tests
 
 On processes: `TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator`, `TestVoterThatMissedTheBootstrapServesWithOnePeer`, `TestTwoStoresServeAfterAllHaveStoppedInTurn` and the two of `--witness-stopped`.
-`TestRebootWhileAZoneIsDownNeedsNoOperator` and `TestWitnessThatMissedARecoveryConfirmsNoSeal` are expected to fail. `multiraft/seal_test.go` has the threats. The simulation has six new faults, and a mutant for four of the rules; it cannot run an earlier release.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` is expected to fail. `multiraft/seal_test.go` has the threats. The simulation has six new faults, and a mutant for four of the rules; it cannot run an earlier release.
 
 **Cost.** The fourth row above. A stop takes one round trip more, up to 3 s while a voter is cut off, and two fsyncs if it seals.

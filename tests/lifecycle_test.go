@@ -376,7 +376,7 @@ func (c *lifeCycle) trustOlderDisk() {
 	c.waitUntilListening(survivor, older)
 	c.waitUntil(func() error {
 		// The command changes nothing until the stores have found that they must wait.
-		if output, err := c.liveRunner.buildCommand("--timeout", "1m", "--json", "--yes", "cluster", "trust-disk").Output(); err != nil ||
+		if output, err := c.liveRunner.buildCommand("--timeout", "1m", "--json", "--yes", "cluster", "trust-disk", "--witness-stopped").Output(); err != nil ||
 			!strings.Contains(string(output), `"started": true`) {
 			return errors.Join(fmt.Errorf("output=%s, expected a new epoch", output), err)
 		}

@@ -173,7 +173,7 @@ func TestTrustThatHelpsOnlySomeShardsFails(t *testing.T) {
 	c.waitUntilSafeToStopAZone()
 	require.NoError(t, errors.Join(c.KillNodes(c.listGateways()...), c.ClearRuntimeDirectory(trusted[0]), c.ClearRuntimeDirectory(trusted[1])))
 	c.startNodes(trusted...)
-	arguments := []string{"--timeout", "1m", "--yes", "cluster", "trust-disk", "--endpoint", c.getNode(trusted[0]).GRPCAddress}
+	arguments := []string{"--timeout", "1m", "--yes", "cluster", "trust-disk", "--witness-stopped", "--endpoint", c.getNode(trusted[0]).GRPCAddress}
 	c.waitUntil(func() error { return c.liveRunner.buildCommand(append(slices.Clip(arguments), "--dry-run")...).Run() })
 	_, stderr := c.liveRunner.runText(exitFailure, arguments...)
 	require.Contains(t, stderr, "stay down")

@@ -37,7 +37,7 @@ func (c *restoreCluster) trustDisks(running []string, args ...string) (output tr
 			})
 		}
 	}
-	c.liveRunner.decodeJSON(&output, exitSuccess, append([]string{"--timeout", "1m", "--yes", "cluster", "trust-disk"}, args...)...)
+	c.liveRunner.decodeJSON(&output, exitSuccess, append([]string{"--timeout", "1m", "--yes", "cluster", "trust-disk", "--witness-stopped"}, args...)...)
 	return output
 }
 

@@ -2,7 +2,6 @@ package tests
 
 import (
 	"errors"
-	"os"
 	"strings"
 	"testing"
 
@@ -17,9 +16,26 @@ import (
 	"github.com/tessaly/registry/internal/provision"
 )
 
+func (c *testCluster) waitForMetric(name, metric string, expected float64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		actual := c.readMetric(name, metric)
+		return expectTrue(actual == expected, "node=%s has %s=%v, expected %v", name, metric, actual, expected)
+	})
+}
+
+// waitUntilAbleToSeal waits until the stores are verified, and have withdrawn the witness limits of any restart.
+func (c *testCluster) waitUntilAbleToSeal() {
+	c.t.Helper()
+	c.waitUntilVerified(c.listGateways()...)
+	for _, name := range c.listGateways() {
+		c.waitForMetric(name, "tessaly_raft_sent_witness_limits", 0)
+	}
+}
+
 func TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	c.waitUntilVerified(c.listGateways()...)
+	c.waitUntilAbleToSeal()
 	require.NoError(t, c.KillNodes("c1"))
 	subject := c.createAccountWithToken(ledgerAccount)
 	for _, name := range []string{"a1", "b1"} {
@@ -94,7 +110,7 @@ func TestTwoStoresServeAfterAllHaveStoppedInTurn(t *testing.T) {
 	c.createAccountWithToken(ledgerAccount)
 }
 
-// The operator trusts a backup of a1, which has no seal, and leaves the witness running although the command says to stop it.
+// A backup of a1 has no seal, and c1 had failed, so neither knows that b1 could resume with the sealed disk.
 func TestWitnessThatMissedARecoveryConfirmsNoSeal(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)
@@ -102,27 +118,34 @@ func TestWitnessThatMissedARecoveryConfirmsNoSeal(t *testing.T) {
 	require.NoError(t, errors.Join(c.KillNodes("a1"), c.SaveData("a1")))
 	c.startNodes("a1")
 	c.waitUntilSafeToStopAZone()
-	directory, sealed := c.getNode("a1").DataDirectory, t.TempDir()
-	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), os.CopyFS(sealed, os.DirFS(directory)), c.Isolate("b1"), c.RestoreData("a1")))
-	running := []string{"a1", "c1"}
-	c.startNodes(running...)
+	c.waitUntilAbleToSeal()
+	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.Isolate("b1"), c.RestoreData("a1")))
+	c.startNodes("a1", "c1")
 	c.waitUntil(func() error {
-		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "--json", "cluster", "trust-disk", "--endpoint", c.getNode("a1").GRPCAddress).Output()
-		return expectTrue(strings.Contains(string(output), `"started": true`), "output=%s error=%v, expected a new epoch", output, err)
+		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "--json", "cluster", "trust-disk", "--endpoint", c.getNode("a1").GRPCAddress).CombinedOutput()
+		require.NotContains(t, string(output), `"started": true`, "the epoch would acknowledge revocations that b1 and the sealed disk lack")
+		return expectTrue(strings.Contains(string(output), "[b1] may hold seals"), "output=%s error=%v, expected a refusal", output, err)
 	})
-	_, err := c.openGatewayClient("a1").Write(c.ctx, client.RevokeToken{TokenID: subject.TokenID})
-	require.NoError(t, err)
+	require.NoError(t, c.Heal())
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.requireInvalid(subject.Token, reasonRevoked)
+}
 
-	require.NoError(t, errors.Join(c.KillNodes(running...), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(sealed)), c.ClearRuntimeDirectory("a1"), c.Heal()))
+func TestTrustingDisksAfterACrashDuringAnOutageNeedsNoFlag(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	c.waitUntilAbleToSeal()
+	require.NoError(t, c.KillNodes("c1"))
+	c.waitForMetric("b1", "tessaly_raft_received_witness_limits", 1)
+	require.NoError(t, errors.Join(c.KillNodes("a1"), c.ClearRuntimeDirectory("a1")))
 	c.startNodes("a1")
-	isValid := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 3*refusalTimeout)
-	// A call that the partition has delayed can tell b1 of the epoch.
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+	c.trustOneShard("--dry-run")
+	c.liveRunner.runText(exitSuccess, "--timeout", "1m", "--yes", "cluster", "trust-disk")
+	c.createAccountWithToken(ledgerAccount)
 }
 
 func TestForcedRecoveryWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
-	c.waitUntilVerified(c.listGateways()...)
+	c.waitUntilAbleToSeal()
 	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1")))
 	c.replaceDisks("b1", "c1")
 	c.startNodes("a1")
@@ -140,14 +163,14 @@ func TestForcedRecoveryWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 
 func TestTrustingDisksWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
-	c.waitUntilVerified(c.listGateways()...)
+	c.waitUntilAbleToSeal()
 	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1")))
 	running := []string{"a1", "c1"}
 	c.startNodes(running...)
 	c.trustDisks(running, "--dry-run")
 	_, stderr := c.liveRunner.runText(exitFailure, "--timeout", "1m", "--yes", "cluster", "trust-disk")
 	require.Contains(t, stderr, "the unreachable stores [b1] hold seals")
-	c.trustDisks(running, "--witness-stopped")
+	c.trustDisks(running)
 	c.createAccountWithToken(ledgerAccount)
 }
 

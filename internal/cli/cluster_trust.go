@@ -60,7 +60,7 @@ further writes, or until 'tessaly recovery accept'. Writes and revocations work 
 }
 
 func addWitnessFlag(command *cobra.Command, isStopped *bool) {
-	command.Flags().BoolVar(isStopped, "witness-stopped", false, "continue without an unreachable store that holds a seal, whose process has ended")
+	command.Flags().BoolVar(isStopped, "witness-stopped", false, "continue without an unreachable store that may hold a seal, whose process has ended")
 }
 
 // describeRequiredStops returns the start of the question that confirms a new epoch.

@@ -197,7 +197,7 @@ func TestRebootDuringOutageWaitsForOperator(t *testing.T) {
 		return strings.Contains(fmt.Sprint(s.findNode("b1").Problems), "shards [metadata 0 1 2 3 4 5]: waiting for stores [c1]")
 	})
 	c.requireFailure(2, "confirmation required", "cluster", "trust-disk", "b1")
-	c.runSuccessfully("cluster", "trust-disk", "b1", "--yes")
+	c.runSuccessfully("cluster", "trust-disk", "b1", "--yes", "--witness-stopped")
 	c.runSuccessfully("recovery", "accept", "--missing-since", "2000-01-01T00:00:00Z", "--yes")
 	c.requireChecks("b1", expected)
 }

@@ -928,8 +928,10 @@ type InspectReplicasResponse struct {
 	NewestIncarnation uint64 `protobuf:"fixed64,2,opt,name=newest_incarnation,json=newestIncarnation,proto3" json:"newest_incarnation,omitempty"`
 	// As in RaftHeader.
 	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller's active limit that the called store holds. An older copy of the caller's disk lacks it.
+	WitnessLimit  *WitnessLimit `protobuf:"bytes,4,opt,name=witness_limit,json=witnessLimit,proto3" json:"witness_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectReplicasResponse) Reset() {
@@ -979,6 +981,13 @@ func (x *InspectReplicasResponse) GetNewestIncarnation() uint64 {
 func (x *InspectReplicasResponse) GetKnownIncarnations() map[uint64]uint64 {
 	if x != nil {
 		return x.KnownIncarnations
+	}
+	return nil
+}
+
+func (x *InspectReplicasResponse) GetWitnessLimit() *WitnessLimit {
+	if x != nil {
+		return x.WitnessLimit
 	}
 	return nil
 }
@@ -1089,6 +1098,166 @@ func (x *DepositSealResponse) GetAcceptedGroups() []uint32 {
 	return nil
 }
 
+type LimitWitnessesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// A call without a limit changes nothing.
+	Limit         *WitnessLimit `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitWitnessesRequest) Reset() {
+	*x = LimitWitnessesRequest{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitWitnessesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitWitnessesRequest) ProtoMessage() {}
+
+func (x *LimitWitnessesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitWitnessesRequest.ProtoReflect.Descriptor instead.
+func (*LimitWitnessesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LimitWitnessesRequest) GetHeader() *RaftHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LimitWitnessesRequest) GetLimit() *WitnessLimit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+type LimitWitnessesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitWitnessesResponse) Reset() {
+	*x = LimitWitnessesResponse{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitWitnessesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitWitnessesResponse) ProtoMessage() {}
+
+func (x *LimitWitnessesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitWitnessesResponse.ProtoReflect.Descriptor instead.
+func (*LimitWitnessesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
+}
+
+// WitnessLimit is also a disk format. While a store may hold an active one, its sender seals the groups in which that
+// store votes only with that store, or with one of store_ids.
+type WitnessLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These order the limits of one sender.
+	Incarnation   uint64   `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Active        bool     `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	StoreIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessLimit) Reset() {
+	*x = WitnessLimit{}
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessLimit) ProtoMessage() {}
+
+func (x *WitnessLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessLimit.ProtoReflect.Descriptor instead.
+func (*WitnessLimit) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WitnessLimit) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WitnessLimit) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WitnessLimit) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *WitnessLimit) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
 // ReadLogRequest asks for the entries that follow one position of the caller's log.
 type ReadLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1102,7 +1271,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1283,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[14]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1296,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLogRequest) GetHeader() *RaftHeader {
@@ -1176,7 +1345,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1357,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[15]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1370,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadLogResponse) GetLastIndex() uint64 {
@@ -1268,7 +1437,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1449,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[16]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1462,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetTerm() uint64 {
@@ -1360,7 +1529,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1541,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[17]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1554,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VoterSet) GetIndex() uint64 {
@@ -1449,14 +1618,18 @@ type ReplicaRecord struct {
 	// In the same record: the incarnation that created the store ID, or zero.
 	FirstIncarnation uint64 `protobuf:"fixed64,12,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
 	// Set from an orderly stop during another voter's outage until the replica starts again.
-	Seal          *Seal `protobuf:"bytes,13,opt,name=seal,proto3" json:"seal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seal *Seal `protobuf:"bytes,13,opt,name=seal,proto3" json:"seal,omitempty"`
+	// In the record with the incarnations: for each peer, the intersection of this store's limits that it may hold.
+	SentWitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,14,rep,name=sent_witness_limits,json=sentWitnessLimits,proto3" json:"sent_witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In the same record: each peer's latest limit.
+	ReceivedWitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,15,rep,name=received_witness_limits,json=receivedWitnessLimits,proto3" json:"received_witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1641,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[18]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1654,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaRecord) GetFormatVersion() uint32 {
@@ -1575,6 +1748,20 @@ func (x *ReplicaRecord) GetSeal() *Seal {
 	return nil
 }
 
+func (x *ReplicaRecord) GetSentWitnessLimits() map[uint64]*WitnessLimit {
+	if x != nil {
+		return x.SentWitnessLimits
+	}
+	return nil
+}
+
+func (x *ReplicaRecord) GetReceivedWitnessLimits() map[uint64]*WitnessLimit {
+	if x != nil {
+		return x.ReceivedWitnessLimits
+	}
+	return nil
+}
+
 // Seal is a disk format. A replica with one does not resume without a report of the witness.
 type Seal struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1591,7 +1778,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1790,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_raft_proto_msgTypes[19]
+	mi := &file_internal_nodepb_raft_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1803,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seal) GetWitnessStoreId() uint64 {
@@ -1725,11 +1912,12 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\rnext_learners\x18\a \x03(\x06R\fnextLearners\"e\n" +
 	"\x16InspectReplicasRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xb8\x02\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xfc\x02\n" +
 	"\x17InspectReplicasResponse\x128\n" +
 	"\areports\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ReplicaReportR\areports\x12-\n" +
 	"\x12newest_incarnation\x18\x02 \x01(\x06R\x11newestIncarnation\x12n\n" +
-	"\x12known_incarnations\x18\x03 \x03(\v2?.tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x12known_incarnations\x18\x03 \x03(\v2?.tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntryR\x11knownIncarnations\x12B\n" +
+	"\rwitness_limit\x18\x04 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\fwitnessLimit\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"w\n" +
@@ -1738,7 +1926,16 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\">\n" +
 	"\x13DepositSealResponse\x12'\n" +
-	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\"\x9b\x01\n" +
+	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\"\x81\x01\n" +
+	"\x15LimitWitnessesRequest\x123\n" +
+	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x123\n" +
+	"\x05limit\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05limit\"\x18\n" +
+	"\x16LimitWitnessesResponse\"\x81\x01\n" +
+	"\fWitnessLimit\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
+	"\tstore_ids\x18\x04 \x03(\x06R\bstoreIds\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1771,7 +1968,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
 	"\x05joint\x18\x03 \x01(\bR\x05joint\x12,\n" +
 	"\x12incoming_store_ids\x18\x04 \x03(\x06R\x10incomingStoreIds\x12,\n" +
-	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xcb\x05\n" +
+	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xf3\b\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -1789,10 +1986,18 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
 	"older_copy\x18\v \x01(\bR\tolderCopy\x12+\n" +
 	"\x11first_incarnation\x18\f \x01(\x06R\x10firstIncarnation\x12)\n" +
-	"\x04seal\x18\r \x01(\v2\x15.tessaly.node.v1.SealR\x04seal\x1a?\n" +
+	"\x04seal\x18\r \x01(\v2\x15.tessaly.node.v1.SealR\x04seal\x12e\n" +
+	"\x13sent_witness_limits\x18\x0e \x03(\v25.tessaly.node.v1.ReplicaRecord.SentWitnessLimitsEntryR\x11sentWitnessLimits\x12q\n" +
+	"\x17received_witness_limits\x18\x0f \x03(\v29.tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntryR\x15receivedWitnessLimits\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1ac\n" +
+	"\x16SentWitnessLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05value:\x028\x01\x1ag\n" +
+	"\x1aReceivedWitnessLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05value:\x028\x01\"|\n" +
 	"\x04Seal\x12(\n" +
 	"\x10witness_store_id\x18\x01 \x01(\x06R\x0ewitnessStoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -1802,13 +2007,14 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x1dREPLICA_LIFECYCLE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REPLICA_LIFECYCLE_ACTIVE\x10\x01\x12\x1e\n" +
 	"\x1aREPLICA_LIFECYCLE_REMOVING\x10\x02\x12\x1d\n" +
-	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\xc1\x03\n" +
+	"\x19REPLICA_LIFECYCLE_REMOVED\x10\x032\xa4\x04\n" +
 	"\vRaftService\x12N\n" +
 	"\fSendMessages\x12\x1a.tessaly.node.v1.RaftBatch\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x010\x01\x12T\n" +
 	"\fSendSnapshot\x12\".tessaly.node.v1.RaftSnapshotChunk\x1a\x1e.tessaly.node.v1.RaftStreamEnd(\x01\x12d\n" +
 	"\x0fInspectReplicas\x12'.tessaly.node.v1.InspectReplicasRequest\x1a(.tessaly.node.v1.InspectReplicasResponse\x12L\n" +
 	"\aReadLog\x12\x1f.tessaly.node.v1.ReadLogRequest\x1a .tessaly.node.v1.ReadLogResponse\x12X\n" +
-	"\vDepositSeal\x12#.tessaly.node.v1.DepositSealRequest\x1a$.tessaly.node.v1.DepositSealResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\vDepositSeal\x12#.tessaly.node.v1.DepositSealRequest\x1a$.tessaly.node.v1.DepositSealResponse\x12a\n" +
+	"\x0eLimitWitnesses\x12&.tessaly.node.v1.LimitWitnessesRequest\x1a'.tessaly.node.v1.LimitWitnessesResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_raft_proto_rawDescOnce sync.Once
@@ -1823,7 +2029,7 @@ func file_internal_nodepb_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_nodepb_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_nodepb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_nodepb_raft_proto_goTypes = []any{
 	(ReplicaLifecycle)(0),           // 0: tessaly.node.v1.ReplicaLifecycle
 	(*RaftHeader)(nil),              // 1: tessaly.node.v1.RaftHeader
@@ -1840,19 +2046,24 @@ var file_internal_nodepb_raft_proto_goTypes = []any{
 	(*InspectReplicasResponse)(nil), // 12: tessaly.node.v1.InspectReplicasResponse
 	(*DepositSealRequest)(nil),      // 13: tessaly.node.v1.DepositSealRequest
 	(*DepositSealResponse)(nil),     // 14: tessaly.node.v1.DepositSealResponse
-	(*ReadLogRequest)(nil),          // 15: tessaly.node.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),         // 16: tessaly.node.v1.ReadLogResponse
-	(*ReplicaReport)(nil),           // 17: tessaly.node.v1.ReplicaReport
-	(*VoterSet)(nil),                // 18: tessaly.node.v1.VoterSet
-	(*ReplicaRecord)(nil),           // 19: tessaly.node.v1.ReplicaRecord
-	(*Seal)(nil),                    // 20: tessaly.node.v1.Seal
-	nil,                             // 21: tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
-	nil,                             // 22: tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
-	nil,                             // 23: tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
-	nil,                             // 24: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	(*LimitWitnessesRequest)(nil),   // 15: tessaly.node.v1.LimitWitnessesRequest
+	(*LimitWitnessesResponse)(nil),  // 16: tessaly.node.v1.LimitWitnessesResponse
+	(*WitnessLimit)(nil),            // 17: tessaly.node.v1.WitnessLimit
+	(*ReadLogRequest)(nil),          // 18: tessaly.node.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),         // 19: tessaly.node.v1.ReadLogResponse
+	(*ReplicaReport)(nil),           // 20: tessaly.node.v1.ReplicaReport
+	(*VoterSet)(nil),                // 21: tessaly.node.v1.VoterSet
+	(*ReplicaRecord)(nil),           // 22: tessaly.node.v1.ReplicaRecord
+	(*Seal)(nil),                    // 23: tessaly.node.v1.Seal
+	nil,                             // 24: tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	nil,                             // 25: tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	nil,                             // 26: tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	nil,                             // 27: tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	nil,                             // 28: tessaly.node.v1.ReplicaRecord.SentWitnessLimitsEntry
+	nil,                             // 29: tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntry
 }
 var file_internal_nodepb_raft_proto_depIdxs = []int32{
-	21, // 0: tessaly.node.v1.RaftHeader.known_incarnations:type_name -> tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
+	24, // 0: tessaly.node.v1.RaftHeader.known_incarnations:type_name -> tessaly.node.v1.RaftHeader.KnownIncarnationsEntry
 	1,  // 1: tessaly.node.v1.RaftBatch.header:type_name -> tessaly.node.v1.RaftHeader
 	4,  // 2: tessaly.node.v1.RaftBatch.messages:type_name -> tessaly.node.v1.RaftMessage
 	6,  // 3: tessaly.node.v1.RaftBatch.confirmation_requests:type_name -> tessaly.node.v1.ConfirmationRequest
@@ -1862,34 +2073,43 @@ var file_internal_nodepb_raft_proto_depIdxs = []int32{
 	1,  // 7: tessaly.node.v1.RaftSnapshotChunk.header:type_name -> tessaly.node.v1.RaftHeader
 	10, // 8: tessaly.node.v1.RaftSnapshotChunk.applied:type_name -> tessaly.node.v1.RaftAppliedState
 	1,  // 9: tessaly.node.v1.InspectReplicasRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	17, // 10: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
-	22, // 11: tessaly.node.v1.InspectReplicasResponse.known_incarnations:type_name -> tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
-	1,  // 12: tessaly.node.v1.DepositSealRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	1,  // 13: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
-	5,  // 14: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
-	23, // 15: tessaly.node.v1.ReadLogResponse.known_incarnations:type_name -> tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
-	18, // 16: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
-	18, // 17: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
-	0,  // 18: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
-	17, // 19: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
-	18, // 20: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
-	24, // 21: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
-	20, // 22: tessaly.node.v1.ReplicaRecord.seal:type_name -> tessaly.node.v1.Seal
-	3,  // 23: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
-	9,  // 24: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
-	11, // 25: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
-	15, // 26: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
-	13, // 27: tessaly.node.v1.RaftService.DepositSeal:input_type -> tessaly.node.v1.DepositSealRequest
-	2,  // 28: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
-	2,  // 29: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
-	12, // 30: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
-	16, // 31: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
-	14, // 32: tessaly.node.v1.RaftService.DepositSeal:output_type -> tessaly.node.v1.DepositSealResponse
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 10: tessaly.node.v1.InspectReplicasResponse.reports:type_name -> tessaly.node.v1.ReplicaReport
+	25, // 11: tessaly.node.v1.InspectReplicasResponse.known_incarnations:type_name -> tessaly.node.v1.InspectReplicasResponse.KnownIncarnationsEntry
+	17, // 12: tessaly.node.v1.InspectReplicasResponse.witness_limit:type_name -> tessaly.node.v1.WitnessLimit
+	1,  // 13: tessaly.node.v1.DepositSealRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	1,  // 14: tessaly.node.v1.LimitWitnessesRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	17, // 15: tessaly.node.v1.LimitWitnessesRequest.limit:type_name -> tessaly.node.v1.WitnessLimit
+	1,  // 16: tessaly.node.v1.ReadLogRequest.header:type_name -> tessaly.node.v1.RaftHeader
+	5,  // 17: tessaly.node.v1.ReadLogResponse.entries:type_name -> tessaly.node.v1.RaftEntry
+	26, // 18: tessaly.node.v1.ReadLogResponse.known_incarnations:type_name -> tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntry
+	21, // 19: tessaly.node.v1.ReplicaReport.applied:type_name -> tessaly.node.v1.VoterSet
+	21, // 20: tessaly.node.v1.ReplicaReport.pending:type_name -> tessaly.node.v1.VoterSet
+	0,  // 21: tessaly.node.v1.ReplicaRecord.lifecycle:type_name -> tessaly.node.v1.ReplicaLifecycle
+	20, // 22: tessaly.node.v1.ReplicaRecord.final_report:type_name -> tessaly.node.v1.ReplicaReport
+	21, // 23: tessaly.node.v1.ReplicaRecord.applied_voters:type_name -> tessaly.node.v1.VoterSet
+	27, // 24: tessaly.node.v1.ReplicaRecord.incarnations:type_name -> tessaly.node.v1.ReplicaRecord.IncarnationsEntry
+	23, // 25: tessaly.node.v1.ReplicaRecord.seal:type_name -> tessaly.node.v1.Seal
+	28, // 26: tessaly.node.v1.ReplicaRecord.sent_witness_limits:type_name -> tessaly.node.v1.ReplicaRecord.SentWitnessLimitsEntry
+	29, // 27: tessaly.node.v1.ReplicaRecord.received_witness_limits:type_name -> tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntry
+	17, // 28: tessaly.node.v1.ReplicaRecord.SentWitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	17, // 29: tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	3,  // 30: tessaly.node.v1.RaftService.SendMessages:input_type -> tessaly.node.v1.RaftBatch
+	9,  // 31: tessaly.node.v1.RaftService.SendSnapshot:input_type -> tessaly.node.v1.RaftSnapshotChunk
+	11, // 32: tessaly.node.v1.RaftService.InspectReplicas:input_type -> tessaly.node.v1.InspectReplicasRequest
+	18, // 33: tessaly.node.v1.RaftService.ReadLog:input_type -> tessaly.node.v1.ReadLogRequest
+	13, // 34: tessaly.node.v1.RaftService.DepositSeal:input_type -> tessaly.node.v1.DepositSealRequest
+	15, // 35: tessaly.node.v1.RaftService.LimitWitnesses:input_type -> tessaly.node.v1.LimitWitnessesRequest
+	2,  // 36: tessaly.node.v1.RaftService.SendMessages:output_type -> tessaly.node.v1.RaftStreamEnd
+	2,  // 37: tessaly.node.v1.RaftService.SendSnapshot:output_type -> tessaly.node.v1.RaftStreamEnd
+	12, // 38: tessaly.node.v1.RaftService.InspectReplicas:output_type -> tessaly.node.v1.InspectReplicasResponse
+	19, // 39: tessaly.node.v1.RaftService.ReadLog:output_type -> tessaly.node.v1.ReadLogResponse
+	14, // 40: tessaly.node.v1.RaftService.DepositSeal:output_type -> tessaly.node.v1.DepositSealResponse
+	16, // 41: tessaly.node.v1.RaftService.LimitWitnesses:output_type -> tessaly.node.v1.LimitWitnessesResponse
+	36, // [36:42] is the sub-list for method output_type
+	30, // [30:36] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_raft_proto_init() }
@@ -1903,7 +2123,7 @@ func file_internal_nodepb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_raft_proto_rawDesc), len(file_internal_nodepb_raft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

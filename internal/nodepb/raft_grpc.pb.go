@@ -24,6 +24,7 @@ const (
 	RaftService_InspectReplicas_FullMethodName = "/tessaly.node.v1.RaftService/InspectReplicas"
 	RaftService_ReadLog_FullMethodName         = "/tessaly.node.v1.RaftService/ReadLog"
 	RaftService_DepositSeal_FullMethodName     = "/tessaly.node.v1.RaftService/DepositSeal"
+	RaftService_LimitWitnesses_FullMethodName  = "/tessaly.node.v1.RaftService/LimitWitnesses"
 )
 
 // RaftServiceClient is the client API for RaftService service.
@@ -44,6 +45,8 @@ type RaftServiceClient interface {
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	// DepositSeal leaves a stopping store's seal with the called process, which keeps it in memory.
 	DepositSeal(ctx context.Context, in *DepositSealRequest, opts ...grpc.CallOption) (*DepositSealResponse, error)
+	// LimitWitnesses returns once the called store has durably replaced the caller's witness limit.
+	LimitWitnesses(ctx context.Context, in *LimitWitnessesRequest, opts ...grpc.CallOption) (*LimitWitnessesResponse, error)
 }
 
 type raftServiceClient struct {
@@ -110,6 +113,16 @@ func (c *raftServiceClient) DepositSeal(ctx context.Context, in *DepositSealRequ
 	return out, nil
 }
 
+func (c *raftServiceClient) LimitWitnesses(ctx context.Context, in *LimitWitnessesRequest, opts ...grpc.CallOption) (*LimitWitnessesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LimitWitnessesResponse)
+	err := c.cc.Invoke(ctx, RaftService_LimitWitnesses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServiceServer is the server API for RaftService service.
 // All implementations must embed UnimplementedRaftServiceServer
 // for forward compatibility.
@@ -128,6 +141,8 @@ type RaftServiceServer interface {
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	// DepositSeal leaves a stopping store's seal with the called process, which keeps it in memory.
 	DepositSeal(context.Context, *DepositSealRequest) (*DepositSealResponse, error)
+	// LimitWitnesses returns once the called store has durably replaced the caller's witness limit.
+	LimitWitnesses(context.Context, *LimitWitnessesRequest) (*LimitWitnessesResponse, error)
 	mustEmbedUnimplementedRaftServiceServer()
 }
 
@@ -152,6 +167,9 @@ func (UnimplementedRaftServiceServer) ReadLog(context.Context, *ReadLogRequest) 
 }
 func (UnimplementedRaftServiceServer) DepositSeal(context.Context, *DepositSealRequest) (*DepositSealResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DepositSeal not implemented")
+}
+func (UnimplementedRaftServiceServer) LimitWitnesses(context.Context, *LimitWitnessesRequest) (*LimitWitnessesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LimitWitnesses not implemented")
 }
 func (UnimplementedRaftServiceServer) mustEmbedUnimplementedRaftServiceServer() {}
 func (UnimplementedRaftServiceServer) testEmbeddedByValue()                     {}
@@ -242,6 +260,24 @@ func _RaftService_DepositSeal_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RaftService_LimitWitnesses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LimitWitnessesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServiceServer).LimitWitnesses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RaftService_LimitWitnesses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServiceServer).LimitWitnesses(ctx, req.(*LimitWitnessesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RaftService_ServiceDesc is the grpc.ServiceDesc for RaftService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -260,6 +296,10 @@ var RaftService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DepositSeal",
 			Handler:    _RaftService_DepositSeal_Handler,
+		},
+		{
+			MethodName: "LimitWitnesses",
+			Handler:    _RaftService_LimitWitnesses_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

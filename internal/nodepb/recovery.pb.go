@@ -450,6 +450,10 @@ type InspectedReplica struct {
 	LogUnreadable bool `protobuf:"varint,13,opt,name=log_unreadable,json=logUnreadable,proto3" json:"log_unreadable,omitempty"`
 	// The store that may still confirm the replica's seal, or zero.
 	SealWitnessId uint64 `protobuf:"fixed64,20,opt,name=seal_witness_id,json=sealWitnessId,proto3" json:"seal_witness_id,omitempty"`
+	// While the replica is unverified, the nanoseconds until a seal on a later copy of its disk has expired. Otherwise zero.
+	RemainingSealLifetime int64 `protobuf:"varint,21,opt,name=remaining_seal_lifetime,json=remainingSealLifetime,proto3" json:"remaining_seal_lifetime,omitempty"`
+	// The active limits that the store holds, by sender.
+	WitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,22,rep,name=witness_limits,json=witnessLimits,proto3" json:"witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +584,20 @@ func (x *InspectedReplica) GetSealWitnessId() uint64 {
 		return x.SealWitnessId
 	}
 	return 0
+}
+
+func (x *InspectedReplica) GetRemainingSealLifetime() int64 {
+	if x != nil {
+		return x.RemainingSealLifetime
+	}
+	return 0
+}
+
+func (x *InspectedReplica) GetWitnessLimits() map[uint64]*WitnessLimit {
+	if x != nil {
+		return x.WitnessLimits
+	}
+	return nil
 }
 
 type ReplaceTopologyRequest struct {
@@ -1397,7 +1415,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
 	"\x16ReadEpochStartResponse\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xec\x03\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xe2\x05\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -1417,7 +1435,12 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"older_copy\x18\v \x01(\bR\tolderCopy\x12>\n" +
 	"\rlogged_voters\x18\f \x03(\v2\x19.tessaly.node.v1.VoterSetR\floggedVoters\x12%\n" +
 	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\x12&\n" +
-	"\x0fseal_witness_id\x18\x14 \x01(\x06R\rsealWitnessId\"\xb6\x01\n" +
+	"\x0fseal_witness_id\x18\x14 \x01(\x06R\rsealWitnessId\x126\n" +
+	"\x17remaining_seal_lifetime\x18\x15 \x01(\x03R\x15remainingSealLifetime\x12[\n" +
+	"\x0ewitness_limits\x18\x16 \x03(\v24.tessaly.node.v1.InspectedReplica.WitnessLimitsEntryR\rwitnessLimits\x1a_\n" +
+	"\x12WitnessLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05value:\x028\x01\"\xb6\x01\n" +
 	"\x16ReplaceTopologyRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x125\n" +
 	"\btopology\x18\x02 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x12\x1e\n" +
@@ -1509,7 +1532,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),    // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),   // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1533,63 +1556,67 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*LostRotation)(nil),            // 19: tessaly.node.v1.LostRotation
 	nil,                             // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	nil,                             // 21: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	(*Node)(nil),                    // 22: tessaly.node.v1.Node
-	(*logentry.Position)(nil),       // 23: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),          // 24: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                // 25: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                // 26: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 27: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),    // 28: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),     // 29: tessaly.logentry.v1.HistoryEnd
+	nil,                             // 22: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	(*Node)(nil),                    // 23: tessaly.node.v1.Node
+	(*logentry.Position)(nil),       // 24: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),          // 25: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                // 26: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                // 27: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),            // 28: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),    // 29: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),     // 30: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),            // 31: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	22, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	23, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
 	20, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	21, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	23, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	24, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	23, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	24, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	25, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	26, // 11: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	14, // 12: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	16, // 13: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	27, // 14: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	23, // 15: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	23, // 16: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	28, // 17: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	27, // 18: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	29, // 19: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	19, // 20: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
-	7,  // 21: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	0,  // 22: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 23: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 24: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 25: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 26: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	11, // 27: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	18, // 28: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	12, // 29: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	15, // 30: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	18, // 31: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 32: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 33: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 34: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 35: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	28, // 36: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	28, // 37: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	28, // 38: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // 39: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	17, // 40: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	28, // 41: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	25, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	26, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	22, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	27, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	14, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	16, // 14: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	28, // 15: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	24, // 16: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	24, // 17: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	29, // 18: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	28, // 19: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	30, // 20: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	19, // 21: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
+	7,  // 22: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	31, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 24: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 25: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 26: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 27: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 28: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	11, // 29: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	18, // 30: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	12, // 31: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	15, // 32: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	18, // 33: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 34: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 35: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 36: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 37: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	29, // 38: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	29, // 39: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	29, // 40: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // 41: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	17, // 42: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	29, // 43: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1606,7 +1633,7 @@ func file_internal_nodepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -60,7 +60,7 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 			return nil, apierror.New(reasonPrecondition, "shard=%d is lost, but is not among confirmed_shards=%v", lost.Shard, request.ConfirmedShards)
 		}
 	}
-	if err := m.requireWitnesses(a.answers, slices.Collect(maps.Keys(a.lostGroups))); err != nil && !request.WitnessStopped {
+	if err := m.requirePossibleWitnesses(a, slices.Collect(maps.Keys(a.lostGroups))); err != nil && !request.WitnessStopped {
 		return nil, err
 	}
 	return a.plan, m.startEpoch(ctx, a, next, "operator", operator, "plan", a.plan.String())

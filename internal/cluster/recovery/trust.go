@@ -84,7 +84,7 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
 		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
 	}
-	if err := m.requireWitnesses(a.answers, response.Groups); err != nil && !request.WitnessStopped {
+	if err := m.requirePossibleWitnesses(a, response.Groups); err != nil && !request.WitnessStopped {
 		return nil, err
 	}
 	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())

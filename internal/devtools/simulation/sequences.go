@@ -314,7 +314,8 @@ func (r *run) trustDuringMove() bool {
 			restart()
 			time.Sleep(drawDuration(2*time.Second, 4*time.Second))
 		})
-		_, _ = tessalyv1.NewClusterServiceClient(r.connections[returning[0]]).ForceVerification(ctx, &tessalyv1.ForceVerificationRequest{AllStores: true}) // It may refuse.
+		request := &tessalyv1.ForceVerificationRequest{AllStores: true, WitnessStopped: true}
+		_, _ = tessalyv1.NewClusterServiceClient(r.connections[returning[0]]).ForceVerification(ctx, request) // It may refuse.
 	}
 	// The interval is empty, so the checkers allow a quarantine but no loss.
 	event.Fault.Loss = &history.Interval{Start: math.MaxInt64, End: r.recorder.Now()}
@@ -348,7 +349,7 @@ func (r *run) waitForNewLearner() {
 
 // trustDisks runs the command on the node at endpoint, and ends any quarantine that results.
 func (r *run) trustDisks(ctx context.Context, endpoint string) error {
-	if err := r.runCommand(ctx, "cluster", "trust-disk", "--yes", "--endpoint", endpoint); err != nil {
+	if err := r.runCommand(ctx, "cluster", "trust-disk", "--yes", "--witness-stopped", "--endpoint", endpoint); err != nil {
 		return err
 	}
 	return r.endQuarantine(ctx, endpoint)

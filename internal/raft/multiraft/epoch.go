@@ -85,7 +85,9 @@ func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
 	case len(recorded.OutgoingStoreIds) > 0:
 		configuration, index = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}, recorded.Index
 	}
+	_, witnessLimits := r.host.incarnations.getActiveLimits()
 	return &nodepb.InspectedReplica{
+		RemainingSealLifetime: int64(r.verifier.computeRemainingSealLifetime()), WitnessLimits: witnessLimits,
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
 		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters, SealWitnessId: r.record.Seal.GetWitnessStoreId(),

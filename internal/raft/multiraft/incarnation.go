@@ -80,6 +80,12 @@ func (h *Host) openIncarnations() error {
 	if record.Incarnations == nil {
 		record.Incarnations = map[uint64]uint64{}
 	}
+	if record.SentWitnessLimits == nil {
+		record.SentWitnessLimits = map[uint64]*nodepb.WitnessLimit{}
+	}
+	if record.ReceivedWitnessLimits == nil {
+		record.ReceivedWitnessLimits = map[uint64]*nodepb.WitnessLimit{}
+	}
 	i := &incarnations{storeID: h.options.StoreID, log: log, mark: h.mark, stored: record, inherited: record.Incarnations[h.options.StoreID]}
 	next := newIncarnation(i.inherited)
 	if record.IncarnationUnused {

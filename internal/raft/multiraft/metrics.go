@@ -37,6 +37,14 @@ func newMetrics(h *Host) *metrics {
 	addReplicaGauge("leader_replicas", "Groups that this store leads.", func(v *termView) bool { return v != nil && v.IsLeader })
 	addReplicaGauge("leaderless_replicas", "Replicas that know no leader.", func(v *termView) bool { return v == nil || v.LeaderID == 0 })
 	addReplicaGauge("unverified_replicas", "Replicas that wait for evidence about their disk.", func(v *termView) bool { return v == nil })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "sent_witness_limits", Help: "Peers whose failure would restrict this store's seals."}, func() float64 {
+		sent, _ := h.incarnations.getActiveLimits()
+		return float64(len(sent))
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "received_witness_limits", Help: "Peers for which this store can rule out some seals."}, func() float64 {
+		_, received := h.incarnations.getActiveLimits()
+		return float64(len(received))
+	})
 	return &metrics{
 		leaderChanges:      addCounter("leader_changes_total", "New leaders seen, over all groups."),
 		handovers:          addCounter("handovers_total", "Attempts to hand over because of a slow disk or the clock."),

@@ -41,6 +41,15 @@ type peer struct {
 	pendingAcknowledgementCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.
 	isInspecting atomic.Bool
+
+	creationTime time.Time
+	// contactTime is that of the peer's last health report or InspectReplicas call. It is nil before the first, and the
+	// zero time once the peer's streams have ended.
+	contactTime atomic.Pointer[time.Time]
+	// isSendingLimit is set while updateWitnessLimits calls the peer.
+	isSendingLimit atomic.Bool
+	// limitIncarnation is the peer's incarnation that has confirmed this process's latest witness limit, or zero.
+	limitIncarnation atomic.Uint64
 }
 
 func (h *Host) getPeer(storeID uint64) *peer {
@@ -54,8 +63,9 @@ func (h *Host) getPeer(storeID uint64) *peer {
 	defer h.peersMutex.Unlock()
 	if h.peers[storeID] == nil {
 		h.peers[storeID] = &peer{
-			controlLink: h.startLink(storeID, transport.LaneControl, maxControlQueueBytes),
-			appendLink:  h.startLink(storeID, transport.LaneAppend, maxAppendQueueBytes),
+			controlLink:  h.startLink(storeID, transport.LaneControl, maxControlQueueBytes),
+			appendLink:   h.startLink(storeID, transport.LaneAppend, maxAppendQueueBytes),
+			creationTime: time.Now(),
 		}
 	}
 	return h.peers[storeID]

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,7 +25,7 @@ import (
 //
 // The witness keeps the nonce in memory, so its own disk is no part of the evidence. It forms a quorum with the sealed replica, and
 // therefore logs any configuration change, after which a verification might not ask it. A new epoch does not ask it either, so
-// an operator who starts one without the witness must end that process.
+// an operator who starts one without the witness must end that process; see witnesslimit.go.
 
 const (
 	// clusterStopDuration is how long after a peer's orderly stop this store's own counts as part of a stop of the whole cluster.
@@ -103,7 +104,11 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 	witnessIDs := map[*Replica]uint64{}
 	for _, r := range replicas {
 		for _, storeID := range peersByGroup[r.group] {
-			if slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) && slices.ContainsFunc(peersByGroup[r.group], hasFailed) {
+			excludesWitness := func(holderID uint64) bool {
+				return holderID != storeID && !allowsWitness(h.incarnations.getSentLimit(holderID), storeID)
+			}
+			if slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) && slices.ContainsFunc(peersByGroup[r.group], hasFailed) &&
+				!slices.ContainsFunc(peersByGroup[r.group], excludesWitness) {
 				witnessIDs[r] = storeID
 			}
 		}
@@ -120,6 +125,7 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 			return err
 		}
 	}
+	h.sendFinalWitnessLimit(slices.DeleteFunc(slices.Sorted(maps.Keys(responses)), func(storeID uint64) bool { return responses[storeID] == nil }))
 	return nil
 }
 

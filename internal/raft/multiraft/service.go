@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -83,7 +85,12 @@ func (s *service) SendMessages(stream grpc.BidiStreamingServer[nodepb.RaftBatch,
 	receiver := &batchReceiver{host: s.host, header: header, peer: s.host.getPeer(header.FromStoreId), stepped: map[*Replica]struct{}{}}
 	receiver.peer.incomingStreamCount.Add(1)
 	receiver.peer.wasConnected.Store(true)
-	defer receiver.peer.incomingStreamCount.Add(-1)
+	defer func() {
+		if receiver.peer.incomingStreamCount.Add(-1) == 0 {
+			receiver.peer.contactTime.Store(new(time.Time))
+			wakeup.Signal(s.host.verifierSignal)
+		}
+	}()
 	handleBatch := func(batch *nodepb.RaftBatch) error {
 		if repeated := batch.Header; repeated != nil {
 			header.Incarnation, header.KnownIncarnations = repeated.Incarnation, repeated.KnownIncarnations
@@ -129,7 +136,9 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 		b.host.confirmer.receiveResponse(b.header.FromStoreId, response)
 	}
 	if health := batch.Health; health != nil {
-		b.peer.health.Store(decodeHealth(health))
+		report := decodeHealth(health)
+		b.peer.health.Store(report)
+		b.peer.contactTime.Store(&report.receiveTime)
 	}
 	for _, encoded := range batch.Messages {
 		message, err := decodeMessage(b.header, encoded)
@@ -185,7 +194,9 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
-	s.host.getPeer(request.Header.FromStoreId).stopTime.Store(nil)
+	caller := s.host.getPeer(request.Header.FromStoreId)
+	caller.stopTime.Store(nil)
+	caller.contactTime.Store(new(time.Now()))
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
@@ -197,7 +208,8 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	}
 	// The caller's previous incarnation shows it whether it has run from another copy of its disk.
 	callerID, known := request.Header.FromStoreId, maps.Clone(s.host.GetKnownIncarnations().ByStoreID)
-	response := &nodepb.InspectReplicasResponse{Reports: reports, NewestIncarnation: known[callerID], KnownIncarnations: known}
+	_, limits := s.host.incarnations.getActiveLimits()
+	response := &nodepb.InspectReplicasResponse{Reports: reports, NewestIncarnation: known[callerID], KnownIncarnations: known, WitnessLimit: limits[callerID]}
 	known[callerID] = previous
 	return response, nil
 }

@@ -34,12 +34,14 @@ type diskVerifier struct {
 	replica *Replica
 	// verification is set while the replica collects reports about its disk.
 	verification *verification
+	// startTime is when the verification began. It is zero once that has succeeded.
+	startTime time.Time
 }
 
 // startVerification requires the replica's mutex.
 func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
 	r := v.replica
-	v.verification = newVerification(r.host.options.StoreID, own)
+	v.verification, v.startTime = newVerification(r.host.options.StoreID, own), time.Now()
 	incarnation := r.host.incarnations.getOwn()
 	v.verification.incarnation, v.verification.seal = incarnation, r.record.Seal
 	v.verification.isResuming = r.isIntactIn(incarnation) || r.record.Seal.GetIncarnation() == incarnation
@@ -64,7 +66,7 @@ func (v *diskVerifier) storeVerification() {
 		hardState, floor = v.verification.conclude(hardState, r.log.LastPosition())
 	}
 	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, floor.Index, floor.Term
-	v.verification, r.record.Seal = nil, nil
+	v.verification, v.startTime, r.record.Seal = nil, time.Time{}, nil
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		// A failure of the log stops the host.
@@ -130,6 +132,7 @@ func (h *Host) runVerifier() {
 		if areAllVerified {
 			h.incarnations.recordOlderCopy(false)
 		}
+		h.updateWitnessLimits()
 		for storeID, peerRequests := range requests {
 			if p := h.getPeer(storeID); p.isInspecting.CompareAndSwap(false, true) {
 				h.startTask(func() { h.askPeer(p, storeID, peerRequests) })
@@ -175,7 +178,7 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 	case !q.canResume() && v.continueTailCopy(q):
 	case !r.host.incarnations.use(q.incarnation):
 	case q.canResume() && q.seal == nil && r.record.VerifiedEpoch == q.incarnation:
-		v.verification = nil
+		v.verification, v.startTime = nil, time.Time{}
 		r.startRaft()
 	default:
 		v.storeVerification()
@@ -236,6 +239,7 @@ func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*node
 	if len(response.Reports) != len(requests) {
 		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(requests))
 	}
+	h.incarnations.recoverSentLimit(storeID, response.WitnessLimit)
 	return response.Reports, nil
 }
 

@@ -113,7 +113,7 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 		return err
 	}
 	i.awaitsMerge = true
-	return i.overrideQuorum(ctx, injected, lossStart, command...)
+	return i.overrideQuorum(ctx, injected, lossStart, append(command, "--witness-stopped")...)
 }
 
 // forceRecovery destroys two of the three stores, which have committed writes without the third.

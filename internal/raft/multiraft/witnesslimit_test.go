@@ -1,0 +1,108 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// waitForExclusion waits until store 1 rules out a seal of store 2 with store 3, or no longer does.
+func (c *testCluster) waitForExclusion(expected bool) {
+	waitUntil(c.t, "store 1 has the expected limit", func() bool { return ExcludesWitness(c.stores[1].getReplica().Inspect(), 2, 3) == expected })
+}
+
+// waitForUnlimitedWitnesses waits until no peer may hold an active limit of the store.
+func (s *testStore) waitForUnlimitedWitnesses() {
+	waitUntil(s.cluster.t, "the store has withdrawn its limits", func() bool {
+		sent, _ := s.host.incarnations.getActiveLimits()
+		return len(sent) == 0
+	})
+}
+
+func TestWitnessLimitPreventsASealUntilItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"withdrawn", "receiver fails", "sender restarts", "sender is rolled back"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			c := startGroup(t, 3, nil)
+			c.waitForConvergence(testGroup, 1, 2, 3)
+			receiver, sender, witness := c.stores[1], c.stores[2], c.stores[3]
+			waitUntil(t, "the witness has reported", func() bool { return sender.host.getHealth(witness.id) != nil })
+			older := sender.copyDisk()
+			witness.stop()
+			c.waitForExclusion(true)
+			switch variant {
+			case "withdrawn":
+				witness.start()
+				sender.waitForUnlimitedWitnesses()
+				require.False(t, ExcludesWitness(receiver.getReplica().Inspect(), sender.id, witness.id))
+			case "sender is rolled back":
+				sender.restoreDisk(older)
+				sender.bootCount++
+				sender.start()
+				sender.host.getPeer(receiver.id).isSendingLimit.Store(true) // The receiver fails before the withdrawal.
+				witness.start()
+				c.waitForConvergence(testGroup, 1, 2, 3)
+			}
+			if receiver.stop(); variant == "sender restarts" {
+				sender.stop()
+				sender.start()
+			}
+			if witness.host == nil {
+				witness.start()
+			}
+			c.waitForConvergence(testGroup, 2, 3)
+			stopped := sender.getReplica()
+			sender.shutDownInOrder()
+			require.Equal(t, variant == "withdrawn", stopped.record.Seal != nil)
+		})
+	}
+}
+
+func TestOrderlyStopWithoutASealLeavesADurableLimit(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.stores[2].shutDownInOrder()
+	c.stores[1].losePower()
+	c.stores[1].start()
+	c.waitForExclusion(true)
+}
+
+func TestLimitDoesNotExcludeTheWitnessOfALoggedSeal(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	c.stores[3].stop()
+	c.stores[1].start()
+	c.stores[2].start()
+	waitUntil(t, "store 1 has resumed", c.stores[1].getReplica().IsVerified)
+	c.stores[2].shutDownInOrder()
+	require.Equal(t, []uint64{3}, c.stores[1].getReplica().Inspect().WitnessLimits[2].GetStoreIds())
+}
+
+func TestDelayedLimitDoesNotReplaceItsWithdrawal(t *testing.T) {
+	t.Parallel()
+	const senderID = 2
+	receiver := newTestCluster(t, 1, nil).stores[1].host.incarnations
+	receiver.record(map[uint64]uint64{senderID: 7})
+	require.True(t, receiver.storeReceivedLimit(senderID, &nodepb.WitnessLimit{Incarnation: 7, Sequence: 2}))
+	require.False(t, receiver.storeReceivedLimit(senderID, &nodepb.WitnessLimit{Incarnation: 7, Sequence: 1, Active: true}))
+	require.False(t, receiver.storeReceivedLimit(senderID, &nodepb.WitnessLimit{Incarnation: 6, Sequence: 3, Active: true}))
+}
+
+func TestUnverifiedReplicaMayHaveASealedCopyUntilSealsExpire(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	require.Zero(t, c.stores[2].getReplica().Inspect().RemainingSealLifetime)
+	c.stores[3].stop()
+	c.stores[2].losePower()
+	c.stores[2].start()
+	rebooted := c.stores[2].getReplica()
+	require.Positive(t, rebooted.Inspect().RemainingSealLifetime)
+	rebooted.mutex.Lock()
+	rebooted.verifier.startTime = time.Now().Add(-sealExpiryWait - time.Second)
+	rebooted.mutex.Unlock()
+	require.Zero(t, rebooted.Inspect().RemainingSealLifetime)
+}

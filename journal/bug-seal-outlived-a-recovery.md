@@ -1,0 +1,38 @@
+# A seal resumed the history that a recovery had abandoned
+
+**Found by** a model's review of [seals](bug-two-zones-do-not-serve.md), and then shown on processes.
+
+**How it showed.** C fails, and A stops with a seal at B. B is cut off and keeps running. The operator trusts a backup of A together with C, and revokes a token. Both fail, A boots from the sealed disk, and A and B call the token valid.
+
+| A's own disk returns | Release 8c07e75 | With seals |
+|---|---|---|
+| With its mark, after the backup ran on another host | Valid | Not run |
+| Without a reboot, after the backup ran on the same host | Not valid | Not run |
+| After a reboot | Not valid | Valid |
+
+The first row remains. It needs no seal: two stores with their marks are a quorum, as after a [forced recovery](bug-later-history-is-ignored.md).
+
+**Cause.** A recovery refused only for a seal that a reachable disk had. To A and B the history is an orderly reboot during C's outage, in which they must serve, so only the recovery can prevent it.
+
+**Fix.** Where trusting disks would re-form a group, both recovery commands assume that an unverified disk has a sealed copy, and refuse while another voter's node is unreachable. Three things end that:
+
+- `--witness-stopped`. A witness keeps seals only in memory.
+- The replica has waited for 21 minutes, so any seal has expired.
+- A reachable voter holds a *witness limit* of that store which excludes the absent one. A store sends it when it stops in order or loses a voter, and seals accordingly until it has withdrawn it. So the usual case, a reboot during a zone's outage, needs no flag.
+
+| Threat | Rule |
+|---|---|
+| The sender crashes | It logs a limit before it sends it, and the withdrawal after the reply. |
+| The sender is rolled back | Its verification asks the holder, whose report has the limit. |
+| The holder is rolled back | The sender's disk is then current, and has its own seal. It sends the limit again to each new incarnation. |
+| A limit arrives after its withdrawal | Limits are ordered by incarnation and sequence. |
+| A new voter replaces the absent one | A limit lists the allowed witnesses. |
+| Both peers have failed | A limit is logged only for a peer that has just answered. |
+
+**Rejected.** A witness that voids its seals when it is cut off: with A rebooting and C down, it always is. Depositing seals in the vault: a cluster may have none, and it must have no say in a live answer. A refused connection as proof that the
+witness has ended: firewalls refuse too. Refusing only a disk that is known to be older: a snapshot from the moment of C's failure is not.
+
+**Tests.** `TestWitnessThatMissedARecoveryConfirmsNoSeal` and `TestTrustingDisksAfterACrashDuringAnOutageNeedsNoFlag` on processes, and `multiraft/witnesslimit_test.go`. The other tests of `trust-disk`, `tessaly verify` and the simulation now pass the flag.
+
+**Cost.** `trust-disk` needs the flag or the wait after simultaneous failures, and if the reachable voter failed before the unreachable one. If C fails while it holds A's limit, as during a restart of A or B, A's later reboots in that outage have no seal.
+An orderly stop takes two more round trips and fsyncs, at most 1 s while the own disk works.
