@@ -33,14 +33,21 @@ type verification struct {
 	// contacts have sent Raft messages. They may know a newer configuration than the voters asked.
 	contacts map[uint64]bool
 
-	highestTerm    uint64
+	// positions holds the newest position that each store has reported.
+	positions map[uint64]raftlog.Position
+
+	highestTerm uint64
+	// newestPosition is the newest of the positions of listLogSources.
 	newestPosition raftlog.Position
 	// tail is set once the verification is complete.
 	tail *tailCopy
 }
 
 func newVerification(storeID uint64, own *nodepb.ReplicaReport) *verification {
-	q := &verification{storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{}}
+	q := &verification{
+		storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{},
+		positions: map[uint64]raftlog.Position{},
+	}
 	q.addReport(storeID, 0, own)
 	return q
 }
@@ -72,8 +79,14 @@ func (q *verification) addReport(storeID uint64, requestRound int, report *nodep
 	}
 	q.reports[storeID], q.replied[storeID] = report, true
 	q.highestTerm = max(q.highestTerm, report.GetTerm())
-	if position := getReportedPosition(report); q.newestPosition.IsOlderThan(position) {
-		q.newestPosition = position
+	if position := getReportedPosition(report); q.positions[storeID].IsOlderThan(position) {
+		q.positions[storeID] = position
+	}
+	q.newestPosition = q.positions[q.storeID]
+	for _, sourceID := range q.listLogSources() {
+		if q.newestPosition.IsOlderThan(q.positions[sourceID]) {
+			q.newestPosition = q.positions[sourceID]
+		}
 	}
 	for !q.isComplete() && (q.haveAllVotersReplied() || q.isConfirmedNonVoter()) {
 		q.round++
@@ -100,6 +113,18 @@ func (q *verification) listVoters() []uint64 {
 	return sortUnique(voters)
 }
 
+// listLogSources returns the stores whose logs cover what is or may still be committed: the voters, and a leader that has not
+// applied its removal yet. Another removed voter's uncommitted entries would make a vote floor that no candidate meets.
+func (q *verification) listLogSources() []uint64 {
+	sourceIDs := q.listVoters()
+	for storeID, report := range q.reports {
+		if report.GetLeading() {
+			sourceIDs = append(sourceIDs, storeID)
+		}
+	}
+	return sortUnique(sourceIDs)
+}
+
 // listAwaitedStores returns the other voters that have not replied in this round, or may have entries to copy.
 func (q *verification) listAwaitedStores() []uint64 {
 	return slices.DeleteFunc(q.listVoters(), func(storeID uint64) bool {
@@ -110,7 +135,7 @@ func (q *verification) listAwaitedStores() []uint64 {
 // listRecipients returns the stores to ask. It includes those that have replied, because a later
 // reply can name a leader or a newer configuration.
 func (q *verification) listRecipients() []uint64 {
-	recipients := sortUnique(slices.AppendSeq(q.listVoters(), maps.Keys(q.contacts)))
+	recipients := sortUnique(slices.AppendSeq(q.listLogSources(), maps.Keys(q.contacts)))
 	return slices.DeleteFunc(recipients, func(storeID uint64) bool { return storeID == q.storeID })
 }
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,5 +61,17 @@ func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
 	for _, stored := range []raftlog.HardState{{Term: 2, Vote: 2}, {Term: 3}} {
 		state, _ := q.conclude(stored, getReportedPosition(older))
 		require.Equal(t, raftlog.HardState{Term: 3, Vote: 1}, state)
+	}
+}
+
+// Store 4 is a removed voter. Its last entry can commit only while it leads.
+func TestVoteFloorCoversARemovedVoterOnlyWhileItLeads(t *testing.T) {
+	for isLeading, expectedIndex := range map[bool]uint64{true: 6, false: 5} {
+		current, removed := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
+		removed.Leading = isLeading
+		q := newVerification(1, current)
+		q.addReport(4, 0, removed)
+		require.Equal(t, expectedIndex, q.newestPosition.Index)
+		require.Equal(t, isLeading, slices.Contains(q.listRecipients(), 4))
 	}
 }

@@ -62,6 +62,8 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 	case raftpb.MsgPreVote:
 		r.commitByPreVote(message)
 		return meetsVoteFloor(message, r.getVoteFloor()) && r.elector.admitPreVote(message)
+	case raftpb.MsgPreVoteResp:
+		r.commitByPreVote(message)
 	case raftpb.MsgVoteResp:
 		r.confirmations.observeVote(message)
 	case raftpb.MsgTimeoutNow:
@@ -188,7 +190,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgHeartbeat:
 		annotateHeartbeat(message, r.log.Term)
 		r.host.sendMessage(r.log, message, false)
-	case message.GetType() == raftpb.MsgPreVote:
+	case message.GetType() == raftpb.MsgPreVote, message.GetType() == raftpb.MsgPreVoteResp && message.GetReject():
 		r.annotatePreVote(message)
 		r.host.sendMessage(r.log, message, false)
 	case message.GetType() == raftpb.MsgVoteResp:

@@ -50,7 +50,7 @@ func (v *diskVerifier) continueTailCopy(q *verification) bool {
 		return true
 	}
 	if !last.IsOlderThan(q.newestPosition) || q.tail.isAbandoned || last.Index == 0 || !slices.Contains(voters, q.storeID) ||
-		!slices.ContainsFunc(voters, func(storeID uint64) bool { return !q.tail.isUnable[storeID] }) {
+		!slices.ContainsFunc(q.listLogSources(), func(storeID uint64) bool { return !q.tail.isUnable[storeID] }) {
 		return false
 	}
 	for _, storeID := range q.listRecipients() {
