@@ -6,8 +6,11 @@
 
 **Cause.** `placement.replace_store_after` counted from the last successful probe.
 
-**Fix.** It counts from the first failure after the store was last reachable for 3 s, which is also the condition for receiving replicas. A store that stays up longer than that between crashes still keeps its replicas.
+**Fix.** It counts from the first failure after the store was last reachable for 3 s, which is also the condition for receiving replicas.
 
-**Test.** `TestStoreThatAnswersBetweenCrashesIsReplaced`.
+That first fix missed a store that stays up longer between its crashes. Its failures now form one outage until it has been reachable for `replace_store_after`. With five failures over at least that time, it loses its replicas, and gets
+others only if a drained or dead store has no other target. Without the count, two restarts four minutes apart could have moved every replica.
 
-**Cost.** None.
+**Test.** `TestStoreThatAnswersBetweenCrashesIsReplaced` and `TestStoreThatIsStableBetweenCrashesIsReplaced`.
+
+**Cost.** A link that fails as often looks the same, and moves replicas too.

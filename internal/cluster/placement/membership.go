@@ -179,7 +179,7 @@ func (m *Manager) moveReplicas(ctx context.Context, _ *clusterView) error {
 	defer m.proposalMutex.Unlock()
 	replica, term := m.findMetadataLeader()
 	view := m.buildView()
-	if m.outages.observe(view, m.options.Clock.Monotonic()); replica == nil {
+	if m.outages.observe(view, m.options.Clock.Monotonic(), m.options.ReplaceStoreAfter); replica == nil {
 		return nil
 	}
 	if next := cmp.Or(finishRecoveries(view), pruneLostStores(view)); next != nil {

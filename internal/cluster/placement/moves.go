@@ -9,8 +9,12 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// maxConcurrentMoves bounds the replicas of the cluster that move at one time.
-const maxConcurrentMoves = 4
+const (
+	// maxConcurrentMoves bounds the replicas of the cluster that move at one time.
+	maxConcurrentMoves = 4
+	// minCrashLoopFailureCount exceeds the restarts of ordinary maintenance.
+	minCrashLoopFailureCount = 5
+)
 
 // move replaces one store in the placement of a group.
 type move struct {
@@ -28,27 +32,51 @@ type movePlanner struct {
 	capacity int
 }
 
-// outageTracker holds the monotonic time since which each store has failed without becoming stable again.
-type outageTracker map[uint64]time.Duration
+// outage is a series of failures of one store. Its times are monotonic.
+type outage struct {
+	// startTime is that of the first failure, and unstableTime that of the first one since the store was last stable.
+	startTime, unstableTime, lastFailureTime time.Duration
+	// failureCount counts the failures that followed a stable period.
+	failureCount int
+	isUnstable   bool
+}
 
-// observe sets storeView.unstableFor, so that a store is replaced although it answers some probes between its crashes.
-func (o outageTracker) observe(view *clusterView, now time.Duration) {
+// outageTracker holds the outage of each store that has failed recently.
+type outageTracker map[uint64]outage
+
+// observe sets storeView.unstableFor and isCrashLooping, so that a store is replaced although it answers probes between its crashes.
+// An outage ends once the store has been reachable for replaceAfter.
+func (o outageTracker) observe(view *clusterView, now, replaceAfter time.Duration) {
 	for storeID, store := range view.stores {
-		startTime, isTracked := o[storeID]
-		switch {
-		case store.stable || !store.hasReport && store.unreachableFor == 0:
-			delete(o, storeID)
-		case isTracked:
-			store.unstableFor = now - startTime
-			view.stores[storeID] = store
-		case store.unreachableFor > 0:
-			o[storeID] = now - store.unreachableFor
+		current := o[storeID]
+		if store.unreachableFor > 0 {
+			current.recordFailure(now-store.unreachableFor, now)
+		} else if store.stable || !store.hasReport {
+			current.isUnstable = false
 		}
+		if current.failureCount == 0 || !current.isUnstable && now-current.lastFailureTime >= replaceAfter {
+			delete(o, storeID)
+			continue
+		}
+		store.unstableFor = current.lastFailureTime - current.unstableTime
+		store.isCrashLooping = current.failureCount >= minCrashLoopFailureCount && current.lastFailureTime-current.startTime >= replaceAfter
+		o[storeID], view.stores[storeID] = current, store
 	}
 }
 
-// planMoves returns the moves to start now: first off stores that are draining or have been unreachable
-// for replaceAfter, then toward even replica counts. It moves only groups that have a leader.
+func (o *outage) recordFailure(failureTime, now time.Duration) {
+	if o.failureCount == 0 {
+		o.startTime = failureTime
+	}
+	if !o.isUnstable {
+		o.failureCount++
+		o.isUnstable, o.unstableTime = true, failureTime
+	}
+	o.lastFailureTime = now
+}
+
+// planMoves returns the moves to start now: first off stores that are draining, in a crash loop or
+// unreachable for replaceAfter, then toward even replica counts. It moves only groups that have a leader.
 func planMoves(view *clusterView, replaceAfter time.Duration) []move {
 	planner := &movePlanner{view: view, replaceAfter: replaceAfter, replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves}
 	for _, shard := range view.topology.Shards {
@@ -85,6 +113,10 @@ func (p *movePlanner) canReceive(storeID uint64) bool {
 	return store.stable && !store.diskStalled
 }
 
+func (p *movePlanner) isReliable(storeID uint64) bool {
+	return p.canReceive(storeID) && !p.view.stores[storeID].isCrashLooping
+}
+
 func (p *movePlanner) planEvacuations() {
 	for group, placed := range p.view.groups {
 		if p.view.leaders[uint32(group)] == nil {
@@ -93,10 +125,15 @@ func (p *movePlanner) planEvacuations() {
 		for _, storeID := range placed.StoreIds {
 			store := p.view.stores[storeID]
 			isDead := p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
-			if !isDead && !store.node.GetDraining() {
+			mustLeave := isDead || store.node.GetDraining()
+			if !mustLeave && !store.isCrashLooping {
 				continue
 			}
-			if target := p.selectTarget(uint32(group), storeID); target != nil {
+			target := p.selectTarget(uint32(group), storeID, p.isReliable)
+			if target == nil && mustLeave {
+				target = p.selectTarget(uint32(group), storeID, p.canReceive)
+			}
+			if target != nil {
 				p.addMove(move{uint32(group), store.node, target})
 				break
 			}
@@ -116,7 +153,7 @@ func (p *movePlanner) planBalancing() {
 			continue
 		}
 		for _, storeID := range placed.StoreIds {
-			if target := p.selectTarget(group, storeID); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
+			if target := p.selectTarget(group, storeID, p.isReliable); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
 				p.addMove(move{group, p.view.stores[storeID].node, target})
 				break
 			}
@@ -124,9 +161,9 @@ func (p *movePlanner) planBalancing() {
 	}
 }
 
-func (p *movePlanner) selectTarget(group uint32, sourceID uint64) *nodepb.Node {
+func (p *movePlanner) selectTarget(group uint32, sourceID uint64, isEligible func(storeID uint64) bool) *nodepb.Node {
 	return selectStore(p.view.topology, subtractIDs(p.view.groups[group].StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
-		return node.StoreId != sourceID && p.canReceive(node.StoreId) && p.hasSpaceFor(node.StoreId, group)
+		return node.StoreId != sourceID && isEligible(node.StoreId) && p.hasSpaceFor(node.StoreId, group)
 	})
 }
 

@@ -92,7 +92,7 @@ func TestStoreThatAnswersBetweenCrashesIsReplaced(t *testing.T) {
 		view := buildSettledView(current, nil)
 		crashing.node = view.stores[101].node
 		view.stores[101] = crashing
-		outages.observe(view, now)
+		outages.observe(view, now, testReplaceAfter)
 		return planMoves(view, testReplaceAfter)
 	}
 	down, restarted, stable := storeView{unreachableFor: time.Second}, storeView{hasReport: true}, storeView{hasReport: true, stable: true}
@@ -101,4 +101,37 @@ func TestStoreThatAnswersBetweenCrashesIsReplaced(t *testing.T) {
 	require.NotEmpty(t, planAt(testReplaceAfter, down))
 	require.Empty(t, planAt(testReplaceAfter+time.Minute, stable))
 	require.Empty(t, planAt(testReplaceAfter+2*time.Minute, down))
+}
+
+func TestStoreThatIsStableBetweenCrashesIsReplaced(t *testing.T) {
+	const crashingID = 101
+	down, stable := storeView{unreachableFor: time.Second}, storeView{hasReport: true, stable: true, hasTopology: true}
+	for name, test := range map[string]struct {
+		crashCount    int
+		uptime        time.Duration
+		expectedEmpty bool
+	}{
+		"crash loop":          {12, testReplaceAfter / 10, true},
+		"short crash loop":    {6, testReplaceAfter / 10, false},
+		"maintenance":         {minCrashLoopFailureCount - 1, testReplaceAfter / 2, false},
+		"occasional restarts": {12, testReplaceAfter, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current, outages, now := buildTopology(t, 2, 2, 1, 1), outageTracker{}, time.Hour
+			stepPlanner := func(elapsed time.Duration, crashing storeView) {
+				view := buildSettledView(current, nil)
+				crashing.node, now = view.stores[crashingID].node, now+elapsed
+				view.stores[crashingID] = crashing
+				outages.observe(view, now, testReplaceAfter)
+				current = applyMoves(current, planMoves(view, testReplaceAfter))
+			}
+			for range test.crashCount {
+				stepPlanner(time.Second, down)
+				stepPlanner(test.uptime, stable)
+			}
+			require.Equal(t, test.expectedEmpty, countReplicas(current)[crashingID] == 0)
+			stepPlanner(testReplaceAfter, stable)
+			require.Equal(t, 1, countReplicas(current)[crashingID])
+		})
+	}
 }
