@@ -46,10 +46,13 @@ Another such test found the first of these without a reboot. One zone was down, 
 | One history | The other | The product |
 |---|---|---|
 | Every store reboots, and one clock is an hour fast | They were off for an hour longer, and two clocks are an hour slow | Refuses the tokens that expire in that hour. `TestOneWrongClockRefusesNothingAfterEveryNodeRestarts` marks it. |
-| One machine's wall and monotonic clocks run at a wrong rate | Those of the two others do, at the opposite rate | Follows the two, because one wrong clock must stop nothing. |
+| One machine's wall and monotonic clocks run at a wrong rate | Those of the two others do, at the opposite rate | Follows the two, because one wrong clock must stop nothing. `TestTwoZonesThatDriftTogetherDoNotDecideTheTime` marks it. |
 | Every reachable clock is right | All are equally wrong | Follows them. |
 
 In the first two, the vault's clocks could break the tie. Checks do not ask it, because it must have no say in a live answer.
+
+In the second, nodes measure only differences between clocks, and those are equal in both histories. Where a time daemon slews the clocks, `CLOCK_MONOTONIC_RAW` would show rates beyond an oscillator's error, about 500 parts per million.
+That was not built: it would not show a slower drift or a hypervisor's, and no test here may slew the host's clocks.
 
 ## Tests that changed
 

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -20,10 +22,12 @@ type monitorCluster struct {
 	*testing.T
 	topology *topology.Cache
 	running  map[string]*Monitor
+	// drifts holds how far both clocks of a store, wall and monotonic, are ahead. They show only in its probes.
+	drifts map[string]time.Duration
 }
 
 func newMonitorCluster(t *testing.T) *monitorCluster {
-	c, current := &monitorCluster{t, topology.NewCache(), map[string]*Monitor{}}, &nodepb.Topology{Version: 1}
+	c, current := &monitorCluster{t, topology.NewCache(), map[string]*Monitor{}, map[string]time.Duration{}}, &nodepb.Topology{Version: 1}
 	for index, name := range zoneNames {
 		current.Nodes = append(current.Nodes, &nodepb.Node{Name: name, Zone: name, StoreId: uint64(index + 1)})
 	}
@@ -79,6 +83,11 @@ func (c *monitorCluster) sendProbe(source *Monitor, target string) {
 			return
 		}
 		c.running[target].DescribeClocks(report)
+		for _, reported := range []*int64{&report.WallTime, &report.AgreedTime, &report.EarliestTime, &report.LatestTime} {
+			if *reported > 0 {
+				*reported += int64(c.drifts[target] - c.drifts[source.options.Name])
+			}
+		}
 		if source.recordProbe(target, sent, report, nil); source.options.Clock.Monotonic()-sent < time.Millisecond {
 			return
 		}
@@ -164,4 +173,22 @@ func TestAgreedTimeTellsOneWrongClockFromTwo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Every probe is the same in both cases, so store c cannot both follow the others in the first and doubt them in the second.
+func TestTwoZonesThatDriftTogetherDoNotDecideTheTime(t *testing.T) {
+	const drift = time.Hour
+	readBounds := func(drifts map[string]time.Duration) clock.Interval {
+		c := newMonitorCluster(t)
+		c.drifts = drifts
+		c.exchangeProbes()
+		return c.running["c"].GetMajority().Read().Add(drifts["c"])
+	}
+	oneFast := readBounds(map[string]time.Duration{"c": drift})
+	require.WithinDuration(t, time.Now(), time.Unix(0, oneFast.Latest), drift/2, "one wrong clock must refuse no token")
+
+	twoSlow := readBounds(map[string]time.Duration{"a": -drift, "b": -drift})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.WithinDuration(t, time.Now(), time.Unix(0, twoSlow.Latest), drift/2, "an expired token is valid")
+	})
 }
