@@ -2,10 +2,16 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // shutDownInOrder is stop after SIGTERM.
@@ -267,4 +273,43 @@ func TestSealedDiskDoesNotContinueTheIncarnationOfAnotherCopy(t *testing.T) {
 	c.stores[3].isIsolated.Store(false)
 	sealed.start()
 	c.requireWaitingForStore1()
+}
+
+// Two copies of the sealed disk boot. The one with the higher incarnation reaches only store 1, and stops unverified.
+func TestResumedSealedDiskOutlastsAnIncarnationThatWasNeverVerified(t *testing.T) {
+	t.Parallel()
+	c := sealStore2(t, 3)
+	sealed := c.stores[2]
+	original, copies := sealed.copyDisk(), map[uint64]func(){}
+	sealed.isIsolated.Store(true)
+	for len(copies) < 2 {
+		sealed.restoreDisk(original)
+		image, mark := sealed.copyDisk(), vfs.NewMem()
+		startCopy := func() {
+			sealed.restoreDisk(image)
+			sealed.runtimeDirectory = mark
+			sealed.start()
+		}
+		startCopy()
+		copies[sealed.host.incarnations.getOwn()] = startCopy
+	}
+	incarnations := slices.Sorted(maps.Keys(copies))
+	c.stores[3].isIsolated.Store(true)
+	copies[incarnations[1]]()
+	sealed.isIsolated.Store(false)
+	c.stores[1].start()
+	waitUntil(t, "store 1 knows the higher incarnation", func() bool { return c.stores[1].host.incarnations.getHighest(sealed.id) == incarnations[1] })
+	c.stores[1].stop()
+
+	copies[incarnations[0]]()
+	c.stores[3].isIsolated.Store(false)
+	c.waitForConvergence(testGroup, 2, 3)
+	c.stores[1].start()
+	waitUntil(t, "store 2 has heard of that incarnation", func() bool {
+		return sealed.host.Err() != nil || sealed.host.incarnations.getOwn() > incarnations[1]
+	})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, sealed.host.Err()) })
+	require.NoError(t, sealed.host.Close())
+	require.Error(t, <-sealed.runResult)
+	sealed.runResult <- nil
 }
