@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,7 +95,8 @@ func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
 	}
 	c.commitWrite(client.CreateAccount{Name: healthyAccount})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
-	// A gateway that gets no CPU for a second fails the writes to every shard. One whose stream stops fails every attempt.
+	// A gateway that gets no CPU for a second fails the writes to every shard. Only that attempt is repeated, or one in
+	// which no write waited.
 	c.waitUntil(func() error {
 		c.commitWrite(client.IssueToken{Account: ledgerAccount})
 		return writePastStalledShard(c, stalledStores, healthyAccount)
@@ -125,7 +127,7 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 		require.NoError(c.t, err)
 		for _, reply := range message.GetReplies() {
 			switch failure, isHealthy := reply.GetResult().GetError(), reply.GetCallId() == healthyCallID; {
-			case failure.GetReason() == client.ReasonUnavailable:
+			case strings.Contains(failure.GetMessage(), "has no leader that this gateway can reach"):
 				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
 			case isHealthy && refusedCount == stalledCount:
 				return errors.New("every write to the stalled shard was refused, expected that some wait")
