@@ -35,4 +35,5 @@ witness has ended: firewalls refuse too. Refusing only a disk that is known to b
 **Tests.** `TestWitnessThatMissedARecoveryConfirmsNoSeal` and `TestTrustingDisksAfterACrashDuringAnOutageNeedsNoFlag` on processes, and `multiraft/witnesslimit_test.go`. The other tests of `trust-disk`, `tessaly verify` and the simulation now pass the flag.
 
 **Cost.** `trust-disk` needs the flag or the wait after simultaneous failures, and if the reachable voter failed before the unreachable one. If C fails while it holds A's limit, as during a restart of A or B, A's later reboots in that outage have no seal.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that. The simulation met it when C failed 41 ms after its restart, and now allows 1 s for the withdrawal.
 An orderly stop takes two more round trips and fsyncs, at most 1 s while the own disk works.

@@ -65,6 +65,15 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 		"witness restarts": func(c *testCluster) error {
 			return errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1"))
 		},
+		"zone fails before the witness returns": func(c *testCluster) error {
+			c.waitUntilAbleToSeal()
+			require.NoError(c.t, c.KillNodes("b1"))
+			c.waitForMetric("c1", "tessaly_raft_received_witness_limits", 1)
+			require.NoError(c.t, c.KillNodes("c1"))
+			c.startNodes("b1")
+			c.waitUntilVerified("b1")
+			return c.StopNodes("a1")
+		},
 		"witness stays down": func(c *testCluster) error {
 			return errors.Join(c.KillNodes("b1"), c.StopNodes("a1"), c.KillNodes("c1"))
 		},
