@@ -105,7 +105,7 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 				return err
 			}
 		}
-		if err := registry.SendRevokedIssuances(abandonedHistory{view}, recovery, func(rows []*logentry.Row) error {
+		if err := registry.SendRevokedIssuances(abandonedHistory{view, end.GetPosition().GetSequence()}, recovery, func(rows []*logentry.Row) error {
 			_, err := merge(&nodepb.MergeRevocationsRequest{Revocations: rows})
 			return err
 		}); err != nil {
@@ -127,9 +127,16 @@ func mergeRotations(view *statedb.View, recovery *logentry.RecoveryRow, merge Me
 }
 
 // abandonedHistory implements registry.AbandonedHistory. A replica has one version of each row.
-type abandonedHistory struct{ view *statedb.View }
+type abandonedHistory struct {
+	view         *statedb.View
+	lastSequence uint64
+}
 
-func (h abandonedHistory) ScanRevocations(kind logentry.Kind, _ uint64, visit registry.RowVisitor) error {
+func (h abandonedHistory) ScanRevocations(kind logentry.Kind, endSequence uint64, visit registry.RowVisitor) error {
+	// A replica that continues the recovery at endSequence has no token that it lost.
+	if h.lastSequence >= endSequence {
+		return nil
+	}
 	return h.scanRows(logentry.SingletonKey(kind), logentry.SingletonKey(kind+1), visit)
 }
 

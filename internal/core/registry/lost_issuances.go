@@ -145,11 +145,23 @@ func (r *restorer) blockLostIssuance(issuance lostRevocation) (name string) {
 	}
 	// A token that both histories have deleted need not have been lost.
 	if record := r.getTokenRecord(id); record == nil && marker.GetAccount() != "" && !mayAnyHaveLost(r.getRecovery(), issuance.sequence) ||
-		record != nil && record.row.GetCreatedSequence() <= issuance.sequence {
+		record != nil && record.row.GetCreatedSequence() <= findLossSequence(r.getRecovery(), issuance.sequence) {
 		return ""
 	}
 	issuance.key.Kind = logentry.KindTokenRevocation
 	return r.reapplyRevocation(issuance)
+}
+
+// findLossSequence returns the sequence after which an issuance can repeat the lost one at createdSequence. An earlier row is the
+// original, which has survived or was restored.
+func findLossSequence(row *logentry.RecoveryRow, createdSequence uint64) uint64 {
+	recoveries := ListRecoveries(row)
+	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return createdSequence <= recovery.GetStartSequence() })
+	// Stores that were rolled back have taken repeats before their recovery.
+	if index < 0 || recoveries[index].GetSourceEnd().GetDivergedSequence() != 0 {
+		return createdSequence
+	}
+	return recoveries[index].GetStartSequence()
 }
 
 // checkNotRepeatedInQuarantine refuses an issuance that may repeat a lost one, if no quarantine would cover its token. The
