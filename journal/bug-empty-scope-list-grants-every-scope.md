@@ -13,6 +13,7 @@ request that is longer than its shortest encoding, so the others cost one comput
 
 **What cannot be fixed.** Protobuf has no encoding of an empty list, and most generated stubs and the Go client's `uint64` have none of a zero. Those requests have exactly the bytes of ones that omit the field, which must keep working.
 An `optional` field would change its type in the Go stubs, so programs that set it would no longer compile. A second field would protect only the programs that are rewritten to use it.
+The Go client has the same choice: `UpdateAccount{ExpectedRevision: 0}` is the same value as the documented unconditional `UpdateAccount{}`, and only a pointer would separate them.
 
 **Tests.** `TestEmptyScopeListIsNotSent` and `TestEncodedZeroRevisionIsRefused`. Both failed before their fixes. `TestZeroValuesFromAGeneratedStubAreRefused` is marked as expected to fail.
 

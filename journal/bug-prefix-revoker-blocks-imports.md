@@ -16,6 +16,8 @@ principals, and an import outside them removes it. The marker keeps its sequence
 
 **Not covered.** After a recovery, that row can hide an authorized revocation of the same ID which was lost: a copy sends only what the shard lacks. The import then keeps it, if the ID could have been issued at the recovery, because the other error would make
 a revoked token valid. `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery` is marked as expected to fail. A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier (`TestWriterOfAPrefixCannotBlockAnImportByIssuingItsID`, expected to fail).
+No fix for that was built, because each breaks a promise. The issuance precedes the import and has the form of any other, so it cannot be refused. An import that takes the ID over would issue it twice, remove an acknowledged token, and have to undo that token's revocation.
+One that lowers the expiry by itself would let the writer shorten the lifetime unnoticed, by a second for each ID.
 Tombstones and revocations from before the fix stay.
 
 **Tests.** `TestRevokerOfAPrefixCannotBlockAnImport` and `TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows`, on processes, failed before their fixes. `TestRecoveryReappliesNoRevocationThatAnImportHasRemoved` covers the copies.

@@ -12,9 +12,10 @@ that expires before the watermark can be issued or imported. The error called an
 **The attempt.** The sweep lowered the watermark to its target when the clocks were behind it. The issuance then succeeded, and so did that of an ID whose revocation had been acknowledged:
 `TestWatermarkAheadOfTheClocksRefusesOnlyRevokedIDs` failed with "a revoked ID was issued". The history with that revocation and the one without it leave the same rows, and callers, the Go client among them, choose their IDs.
 
-A second, lower watermark for IDs that a gateway generates would be safe. It was not built: it would help neither the Go client nor imports, and the index, request IDs and restores all rely on a watermark that only rises.
+**A second attempt** exempted the IDs that a gateway generates, which nobody can have revoked before. The issuance succeeded, and the token's state was `EXPIRED`: the validity rule of every release compares the expiry with the watermark.
+That turns a refusal into a wrong answer. A second, lower watermark for those IDs would be safe. It was not built: it would help neither the Go client nor imports, and the index's proofs of freshness, request IDs and restores all rely on a watermark that only rises.
 Nor can a shard tell this correction from clocks that were right and have stepped back, in which case the watermark is what keeps expired tokens expired.
 
 **What changed.** Such an issuance or rotation is now `FAILED_PRECONDITION` and names the watermark, so the caller can choose a longer lifetime. [Two wrong clocks](bug-two-wrong-clocks.md) no longer advance a watermark.
 
-**Test.** The one above. The issuance of an unused ID is its expected failure.
+**Test.** The one above. The issuances of an unused ID and of a generated one are its expected failures.

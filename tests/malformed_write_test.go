@@ -61,9 +61,11 @@ func TestZeroValuesFromAGeneratedStubAreRefused(t *testing.T) {
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
 	_, scopesErr := service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount, Scopes: []string{}})
+	_, clientErr := c.operator.Write(c.ctx, client.UpdateAccount{Name: ledgerAccount, Disabled: new(true), ExpectedRevision: 0})
 	_, revisionErr := service.DeleteAccount(c.ctx, &tessalyv1.DeleteAccountRequest{Name: ledgerAccount, ExpectedRevision: 0})
 	knownbug.ExpectFailure(t, func(t assert.TestingT) {
 		assert.Equal(t, codes.InvalidArgument, status.Code(scopesErr))
 		assert.Equal(t, codes.InvalidArgument, status.Code(revisionErr))
+		assert.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(clientErr))
 	})
 }

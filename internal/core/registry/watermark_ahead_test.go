@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -44,4 +45,14 @@ func TestWatermarkAheadOfTheClocksRefusesOnlyRevokedIDs(t *testing.T) {
 	require.Equal(t, failedPrecondition, evaluateIssuance(revoked).GetError().GetReason(), "a revoked ID was issued")
 	require.Contains(t, evaluateIssuance(revoked).GetError().GetMessage(), f.getWatermark().Format(time.RFC3339))
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Nil(t, evaluateIssuance(unused).GetError()) })
+
+	// A gateway marks an ID that it has generated with a ttl.
+	request := f.prepareRequest(operator, "", issueToken("a", unused))
+	request.GetOperations()[0].GetIssueToken().Ttl = durationpb.New(6 * time.Hour)
+	outcome, err := registry.Evaluate(f, getCorrectedEnvironment(), request)
+	require.NoError(t, err)
+	f.Commit(outcome.Mutations)
+	f.Now = f.Now.Add(-step)
+	state := f.getToken(unused).GetState()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateActive.String(), state.String()) })
 }
