@@ -13,6 +13,10 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 )
 
+// maxWildcardRowsPerRound bounds the wildcard IDs times shards that one request has in progress. They have a revocation's priority,
+// and its reservation does not cover them. It is at least token.MaxShardCount.
+const maxWildcardRowsPerRound = 8192
+
 // checkNativeTokenOrder rejects a batch that revokes a native token by its SHA-256 and also issues or rotates it, because that
 // revocation runs outside the batch's order.
 func (c *writeCall) checkNativeTokenOrder() error {
@@ -73,20 +77,13 @@ func (c *writeCall) revokeNativeTokens(secrets []*secretRevocation) error {
 	if len(secrets) == 0 {
 		return nil
 	}
-	// A quarter of the timeout is left to the later writes.
-	ctx := c.ctx
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/4))
-		defer cancel()
-	}
-	c.revokeWildcardIDs(ctx, secrets)
+	c.revokeWildcardIDs(secrets)
 	byDigest := make(map[token.Digest][]*secretRevocation)
 	for _, revocation := range secrets {
 		digest := revocation.digestID.Digest()
 		byDigest[digest] = append(byDigest[digest], revocation)
 	}
-	ids := c.findNativeTokens(ctx, secrets)
+	ids := c.findNativeTokens(secrets)
 	results, err := c.revokeIDs(ids...)
 	for position, result := range results {
 		for _, revocation := range byDigest[ids[position].Digest()] {
@@ -100,8 +97,18 @@ func (c *writeCall) revokeNativeTokens(secrets []*secretRevocation) error {
 	return err
 }
 
+// shortenTimeout leaves a quarter of the remaining time to the later steps.
+func shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/4))
+	}
+	return context.WithCancel(ctx)
+}
+
 // findNativeTokens omits the imported tokens, which the request itself revokes.
-func (c *writeCall) findNativeTokens(ctx context.Context, secrets []*secretRevocation) (ids []token.ID) {
+func (c *writeCall) findNativeTokens(secrets []*secretRevocation) (ids []token.ID) {
+	ctx, cancel := shortenTimeout(c.ctx)
+	defer cancel()
 	requestedIDs, digests := mapRequestedIDs(secrets), listDigests(secrets)
 	var passes []*digestPass
 	for _, target := range c.gateway.getShards() {
@@ -122,23 +129,31 @@ func (c *writeCall) findNativeTokens(ctx context.Context, secrets []*secretRevoc
 }
 
 // revokeWildcardIDs keeps every shard from creating a native token with one of the secrets under the principal's prefixes, so that a
-// later search misses none.
-func (c *writeCall) revokeWildcardIDs(ctx context.Context, secrets []*secretRevocation) {
-	operations, prepared := make([]*tessalyv1.Operation, len(secrets)), make([]registry.Prepared, len(secrets))
-	for position, digest := range listDigests(secrets) {
+// later search misses none. The secrets after a failed round get its error.
+func (c *writeCall) revokeWildcardIDs(secrets []*secretRevocation) {
+	ctx, cancel := shortenTimeout(c.ctx)
+	defer cancel()
+	err := c.gateway.checkWildcardsEnforced()
+	for round := range slices.Chunk(secrets, maxWildcardRowsPerRound/max(len(c.gateway.getShards()), 1)) {
+		if err == nil {
+			err = c.sendWildcardIDs(ctx, listDigests(round))
+		}
+		for _, revocation := range round {
+			revocation.nativeErr = err
+		}
+	}
+}
+
+func (c *writeCall) sendWildcardIDs(ctx context.Context, digests []token.Digest) error {
+	operations, prepared := make([]*tessalyv1.Operation, len(digests)), make([]registry.Prepared, len(digests))
+	for position, digest := range digests {
 		operations[position], prepared[position].AllShards = buildIDRevocation(digest.BuildWildcardID()), true
 	}
-	var results []*tessalyv1.WriteResult
-	err := c.gateway.checkWildcardsEnforced()
-	if err == nil {
-		results, err = c.sendIdempotent(ctx, operations, prepared)
+	results, err := c.sendIdempotent(ctx, operations, prepared)
+	for _, result := range results {
+		err = cmp.Or(err, apierror.FromProto(result.GetError()))
 	}
-	if err != nil {
-		results = buildFailedResults(err, len(secrets))
-	}
-	for position, result := range results {
-		secrets[position].nativeErr = apierror.FromProto(result.GetError())
-	}
+	return err
 }
 
 // checkWildcardsEnforced fails while a store of an earlier release could lead a shard.

@@ -15,12 +15,13 @@ import (
 // The gateway has no shard, so an attempt to send a wildcard ID, for which such a store would charge its quota, gives another error.
 func TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails(t *testing.T) {
 	g := &Gateway{}
+	g.shards.Store(new([]*shard))
 	g.options.Topology = topology.NewCache()
 	require.NoError(t, g.options.Topology.Update(&nodepb.Topology{Version: 1, Nodes: []*nodepb.Node{{Name: "c1", StoreId: 1, FormatLevel: logentry.WildcardFormatLevel - 1}}}))
 	digestID, _ := token.IdentifySecret("secret")
 	revocation := &secretRevocation{digestID: digestID, mayBeNative: true, hasTombstone: true}
-	call := &writeCall{writeSender: writeSender{gateway: g, principal: &nodepb.Principal{Operator: true}}}
-	call.revokeWildcardIDs(t.Context(), []*secretRevocation{revocation})
+	call := &writeCall{ctx: t.Context(), writeSender: writeSender{gateway: g, principal: &nodepb.Principal{Operator: true}}}
+	call.revokeWildcardIDs([]*secretRevocation{revocation})
 	call.secrets = []*secretRevocation{revocation}
 	results := []*tessalyv1.WriteResult{{}}
 	require.NoError(t, call.reportSecrets(results, nil))

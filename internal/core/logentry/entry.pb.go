@@ -782,13 +782,15 @@ func (x *TokenMarkerRow) GetUnauthorizedRevocationSequence() uint64 {
 type RevocationRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Set if only principals with these prefixes have revoked a never-issued ID. Sorted.
+	// Set if only principals with these prefixes have revoked a never-issued ID or a wildcard ID. Sorted.
 	RevokerPrefixes []string `protobuf:"bytes,10,rep,name=revoker_prefixes,json=revokerPrefixes,proto3" json:"revoker_prefixes,omitempty"`
 	// When the revocation of a name or prefix first committed, which orders it against another history with the same
 	// sequences. Zero for a token ID other than a wildcard, and if an earlier release wrote the row.
 	CommitTime int64 `protobuf:"fixed64,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// A recovery had lost this revocation of a token ID, and with it the result of its request.
-	Reapplied     bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
+	Reapplied bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
+	// The XXH64 of the name of the principal that last revoked a wildcard ID.
+	RevokerHash   uint64 `protobuf:"fixed64,11,opt,name=revoker_hash,json=revokerHash,proto3" json:"revoker_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *RevocationRow) GetReapplied() bool {
 		return x.Reapplied
 	}
 	return false
+}
+
+func (x *RevocationRow) GetRevokerHash() uint64 {
+	if x != nil {
+		return x.RevokerHash
+	}
+	return 0
 }
 
 // WatermarkRow makes every token that expires at or before expiry invalid, whatever any clock says.
@@ -1867,14 +1876,15 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
 	"accountUid\x12H\n" +
 	" unauthorized_revocation_sequence\x18\n" +
-	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\x95\x01\n" +
+	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\xb8\x01\n" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10revoker_prefixes\x18\n" +
 	" \x03(\tR\x0frevokerPrefixes\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x10R\n" +
 	"commitTime\x12\x1c\n" +
-	"\treapplied\x18\x05 \x01(\bR\treapplied\"&\n" +
+	"\treapplied\x18\x05 \x01(\bR\treapplied\x12!\n" +
+	"\frevoker_hash\x18\v \x01(\x06R\vrevokerHash\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xbb\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +

@@ -567,6 +567,12 @@ func (m *RevocationRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevokerHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RevokerHash))
+		i--
+		dAtA[i] = 0x59
+	}
 	if len(m.RevokerPrefixes) > 0 {
 		for iNdEx := len(m.RevokerPrefixes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokerPrefixes[iNdEx])
@@ -1662,6 +1668,9 @@ func (m *RevocationRow) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RevokerHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3436,6 +3445,16 @@ func (m *RevocationRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokerPrefixes = append(m.RevokerPrefixes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokerHash", wireType)
+			}
+			m.RevokerHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokerHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6983,6 +7002,16 @@ func (m *RevocationRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokerPrefixes = append(m.RevokerPrefixes, stringValue)
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokerHash", wireType)
+			}
+			m.RevokerHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokerHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,7 +109,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
 	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
 		outcome = e.evaluateOperations(request.GetOperations(), nil)
-		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || IsImport(request) && len(e.mutations) == 0
+		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || len(e.mutations) == 0 && (IsImport(request) || isWildcardRequest(request))
 	} else {
 		outcome = e.evaluateOnce(request, laterParts)
 	}

@@ -30,11 +30,12 @@ func (f *fixture) searchWildcards(rows []*logentry.Row) registry.Environment {
 func TestWildcardOfAPrincipalWithAPrefixCoversOnlyThatPrefix(t *testing.T) {
 	digest, revoker := token.Digest{1}, &nodepb.Principal{Name: "client:app", Scopes: []string{"tessaly:revoke:app/"}}
 	abandoned, recovered := newFixture(t), newFixture(t)
-	revokeWildcard := func(principal *nodepb.Principal) {
+	revokeWildcard := func(principal *nodepb.Principal) registry.Outcome {
 		request := &nodepb.WriteRequest{Principal: principal, Operations: []*tessalyv1.Operation{revokeToken(digest.BuildWildcardID().String())}}
 		outcome, err := registry.Evaluate(abandoned, abandoned.GetEnvironment(), request)
 		require.NoError(t, err)
 		abandoned.Commit(outcome.Mutations)
+		return outcome
 	}
 	buildIssuance := func(account string, lifetime time.Duration) *tessalyv1.Operation {
 		return issueToken(account, digest.BuildID(token.SlotOf(account), token.ExpiryAt(abandoned.Now.Add(lifetime))).String())
@@ -52,6 +53,7 @@ func TestWildcardOfAPrincipalWithAPrefixCoversOnlyThatPrefix(t *testing.T) {
 	require.Equal(t, stateActive, recovered.getToken(outside).GetState())
 
 	revokeWildcard(operator)
+	require.True(t, revokeWildcard(operator).NeedsNoEntry, "a repeat stores nothing")
 	revokeWildcard(revoker)
 	abandoned.requireOutcome(failedPrecondition, operator, buildIssuance("outside", 2*time.Hour))
 	recovered.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: listRevocationRows(abandoned.Rows)})

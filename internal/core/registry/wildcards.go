@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // isDigestRevoked reports whether the shard may no longer create a native token with the ID on an account, by any kind of write. The
@@ -35,6 +38,12 @@ func (t *transaction) mergeWildcardPrefixes(id token.ID, prefixes []string) (mer
 	return logentry.MergeRevokerPrefixes(earlier.GetRevokerPrefixes(), prefixes)
 }
 
+// isWildcardRequest reports whether a request, which must not be empty, revokes wildcard IDs. None mixes those with other operations.
+func isWildcardRequest(request *nodepb.WriteRequest) bool {
+	id, err := token.ParseID(request.GetOperations()[0].GetRevokeToken().GetTokenId())
+	return err == nil && id.IsWildcardID()
+}
+
 // revokeWildcardID charges no quota: the secret has an alias, or a tombstone for which that was charged.
 func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
 	if err := e.checkNotBlockedAnywhere(); err != nil {
@@ -44,9 +53,12 @@ func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
 	if !e.access.AllowsAll(PermissionRevoke) {
 		prefixes = e.access.prefixes[PermissionRevoke]
 	}
-	// A repeat is written too, so that the history has each revoker.
-	merged, _ := e.mergeWildcardPrefixes(id, prefixes)
-	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RevokerPrefixes: merged})
+	// Another principal's repeat is written too, so that the history has each revoker.
+	key, earlier, revokerHash := logentry.IDKey(logentry.KindTokenRevocation, id), new(logentry.RevocationRow), xxhash.Sum64String(e.access.principalName)
+	e.getRow(key, earlier)
+	if merged, isMissing := e.mergeWildcardPrefixes(id, prefixes); isMissing || earlier.GetRevokerHash() != revokerHash {
+		e.putRow(key, &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RevokerPrefixes: merged, RevokerHash: revokerHash})
+	}
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
 }
 
