@@ -112,7 +112,13 @@ func (i writeIdentity) pinAdminToken(ctx context.Context) context.Context {
 }
 
 // recordOutcome remembers a write whose outcome is unknown, or which has committed with an admin token and an ID that its caller knows.
+// A failed repeat does not prolong that, or a revoked admin token would stay in use for as long as the repeats continue.
 func (c *Client) recordOutcome(identity writeIdentity, err error) {
+	if err != nil {
+		if earlier, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found && earlier.mayHaveArrived {
+			return
+		}
+	}
 	if OutcomeOf(err) == OutcomeUnknown || err == nil && identity.isSupplied && identity.adminToken != nil {
 		c.unsettledWrites.addWrite(c.readElapsed(), identity)
 	}
