@@ -50,3 +50,22 @@ func TestEachAttemptOfARevocationByDigestIsCharged(t *testing.T) {
 	_, err = service.RevokeToken(ctx, request)
 	require.ErrorContains(t, err, "revocations_per_minute")
 }
+
+func TestMalformedBatchWithARotationIsNotCharged(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1}))
+	scopes, issued := []string{"tessaly:revoke", "tessaly:write"}, c.createAccountWithToken(ledgerAccount)
+	c.commitWrite(client.CreateAccount{Name: "admin", Scopes: scopes})
+	admin := c.commitWrite(client.IssueToken{Account: "admin", Scopes: scopes, RevocationsPerMinute: 1})
+	ctx, service := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	sendBatch := func(requestID string, operations ...*tessalyv1.Operation) (*tessalyv1.BatchWriteResponse, error) {
+		return callUntilAnswered(c, func() (*tessalyv1.BatchWriteResponse, error) {
+			return service.BatchWrite(ctx, &tessalyv1.BatchWriteRequest{RequestId: requestID, Operations: operations})
+		})
+	}
+	rotation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RotateToken{RotateToken: &tessalyv1.RotateTokenRequest{TokenId: issued.TokenID}}}
+	_, err := sendBatch("malformed", rotation, new(tessalyv1.Operation))
+	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+	_, err = sendBatch("corrected", rotation)
+	require.NoError(t, err)
+	c.requireInvalid(issued.Token, client.InvalidRevoked)
+}

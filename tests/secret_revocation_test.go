@@ -2,6 +2,7 @@ package tests
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -170,4 +171,31 @@ func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
 	c.restorePrefix("payments/", target)
 	c.requireValid(kept.Token)
 	c.requireInvalid(revoked.Token, client.InvalidUnknown)
+}
+
+// The first attempts are staggered, so that the crash ends some between the reservation of their request ID and their tombstone.
+func TestRevocationOfASecretIsRepeatedAfterAGatewayCrashAndAnImport(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	require.NoError(t, c.SetNetworkDelay("gateway-a1", 50*time.Millisecond))
+	crashing, other := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")), tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-b1"))
+	requests := make([]*tessalyv1.RevokeTokenRequest, 30)
+	var attempts sync.WaitGroup
+	for index := range requests {
+		secret := fmt.Sprint("secret-", index)
+		requests[index] = &tessalyv1.RevokeTokenRequest{RequestId: secret, ImportedSha256: client.ComputeSHA256(secret)}
+		attempts.Go(func() { _, _ = crashing.RevokeToken(c.ctx, requests[index]) })
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.NoError(t, c.KillNodes("gateway-a1"))
+	attempts.Wait()
+	for _, request := range requests {
+		require.NoError(t, c.importToken(describeImport(ledgerAccount, request.GetRequestId())).Err)
+		_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
+			result, err := other.RevokeToken(c.ctx, request)
+			require.NotContains(t, fmt.Sprint(err), "in use by a different request")
+			return result, err
+		})
+		require.NoError(t, err)
+	}
 }

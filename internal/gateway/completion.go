@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -47,8 +49,13 @@ func (s *writeSender) takeWithdrawnAccounts(results []*tessalyv1.WriteResult) {
 	for _, result := range results {
 		if result.GetWithdrawnAccount() != "" {
 			s.withdrawnAccounts, result.WithdrawnAccount = append(s.withdrawnAccounts, result.GetWithdrawnAccount()), ""
+			s.withdrawalHash = hashCommitTime(s.withdrawalHash, result)
 		}
 	}
+}
+
+func hashCommitTime(previousHash uint64, result *tessalyv1.WriteResult) uint64 {
+	return xxhash.Sum64String(fmt.Sprint(previousHash, result.GetCommitTime().AsTime().UnixNano()))
 }
 
 // needsCompletion reports whether the request has committed something that every shard must learn before the caller does.
@@ -64,8 +71,9 @@ func (c *writeCall) completeRevocation(results []*tessalyv1.WriteResult) error {
 	accounts := slices.Compact(slices.Sorted(slices.Values(c.withdrawnAccounts)))
 	var group errgroup.Group
 	for _, target := range c.gateway.getShards() {
-		request := &nodepb.CompleteRevocationRequest{Shard: target.number, Accounts: accounts, Prefix: c.operations[0].GetRevokePrefix().GetPrefix()}
+		request := &nodepb.CompleteRevocationRequest{Shard: target.number, Accounts: accounts, Prefix: c.operations[0].GetRevokePrefix().GetPrefix(), CommitHash: c.withdrawalHash}
 		if request.GetPrefix() != "" {
+			request.CommitHash = hashCommitTime(0, results[0])
 			request.ShardCommitTime = c.parts[target.number].results[0].GetCommitTime().AsTime().UnixNano()
 			request.ReportedCommitTime = results[0].GetCommitTime().AsTime().UnixNano()
 		}

@@ -58,7 +58,7 @@ func mayHaveRequestRow(results []*tessalyv1.WriteResult) bool {
 // checkRequestID rejects a request whose ID another request has used on any shard. A shard knows only the requests that
 // it has evaluated. See journal/bug-request-id-reused-across-shards.md.
 func (c *writeCall) checkRequestID() error {
-	if reserved := c.idReservation.lookup; !c.needsLookup || reserved != nil && reserved.GetFingerprint() == c.fingerprint {
+	if reserved := c.idReservation.lookup; !c.needsLookup || reserved != nil && reserved.GetFingerprint() == c.fingerprint && reserved.GetUnresolvedFingerprint() == c.unresolvedFingerprint {
 		return nil
 	} else if !c.mayWait {
 		return errMustWait
@@ -75,7 +75,7 @@ func (c *writeCall) checkRequestID() error {
 // store at most one proceeds. A reservation alone rejects nothing, since its request may still be refused.
 func (c *writeCall) reserveRequestID() error {
 	lookup := c.buildLookup(c.fingerprint)
-	lookup.Reserve = true
+	lookup.Reserve, lookup.UnresolvedFingerprint = true, c.unresolvedFingerprint
 	c.idReservation.release()
 	for delay := minReservationDelay; ; delay *= 2 {
 		found := c.lookUpRequestID(lookup)

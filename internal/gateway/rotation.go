@@ -33,9 +33,11 @@ func (c *writeCall) fillRotationLifetimes(rotations []*tessalyv1.RotateTokenRequ
 	if len(rotations) == 0 {
 		return nil
 	}
-	// The reads have the priority of revocations, so the rate limit must bound them.
-	if err := c.chargeRevocations(); err != nil {
-		return err
+	// The reads have the priority of revocations, so the rate limit must bound them. A request that is rejected as a whole is not charged.
+	for _, step := range [...]func() error{c.validateCopies, c.checkRequestID, c.chargeRevocations} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	g, principal, newIDs := c.gateway, c.principal, make(map[string]bool)
 	for _, operation := range c.operations {

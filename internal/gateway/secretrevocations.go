@@ -6,8 +6,6 @@ import (
 	"math/big"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -95,17 +93,8 @@ func encodeUnresolvedSecrets(revocations []*secretRevocation) []byte {
 // validateBeforeTombstones runs every check that can reject the request as a whole, because the tombstones of its
 // unresolved secrets commit before the rest of it.
 func (c *writeCall) validateBeforeTombstones(unresolved []*secretRevocation) error {
-	// The fingerprint may change once more, and needs the operations unprepared.
-	copies := proto.CloneOf(&tessalyv1.BatchWriteRequest{Operations: c.operations}).GetOperations()
-	prepared, err := c.prepareOperations(copies, c.gateway.readWriteTime())
-	if err != nil {
-		return err
-	}
-	if _, err := c.split(copies, prepared); err != nil {
-		return err
-	}
 	c.fingerprint = registry.ComputeFingerprint(c.operations)
-	if err := c.checkLifetimesOf(copies); err != nil {
+	if err := c.validateCopies(); err != nil {
 		return err
 	}
 	if rejection := c.checkRequestID(); rejection != nil {

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/topology"
@@ -70,6 +74,8 @@ type writeCall struct {
 	fingerprint uint64
 	prepared    []registry.Prepared
 	parts       []*writePart
+	// unresolvedFingerprint is that of nodepb.RequestLookup.
+	unresolvedFingerprint uint64
 	// isCharged is set once the revocations have been charged, except for unpaid.
 	isCharged bool
 	unpaid    revocationCharge
@@ -182,7 +188,9 @@ func (c *writeCall) resolveReferences() error {
 	if !c.mayWait && len(revocations)+len(rotations) > 0 {
 		return errMustWait
 	}
-	c.secrets = revocations
+	if c.secrets = revocations; len(revocations) > 0 {
+		c.unresolvedFingerprint = registry.ComputeFingerprint(c.operations)
+	}
 	unresolved, err := g.resolveSecrets(c.ctx, revocations)
 	if err == nil {
 		err = c.checkNativeTokenOrder()
@@ -201,8 +209,29 @@ func (c *writeCall) resolveReferences() error {
 			return err
 		}
 	}
+	// With a refused tombstone, a shard may store a fingerprint that a later attempt does not have.
+	if slices.ContainsFunc(revocations, func(revocation *secretRevocation) bool { return !revocation.hasAlias() && !revocation.hasTombstone }) {
+		c.unresolvedFingerprint = 0
+	}
 	c.fingerprint, c.unresolvedSecrets = registry.ComputeFingerprint(c.operations), encodeUnresolvedSecrets(revocations)
 	return c.fillRotationLifetimes(rotations)
+}
+
+// validateCopies runs prepareParts and checkLifetimes for a step that precedes them and has an effect. It leaves the operations unprepared.
+func (c *writeCall) validateCopies() error {
+	copies := proto.CloneOf(&tessalyv1.BatchWriteRequest{Operations: c.operations}).GetOperations()
+	for _, rotation := range listRotationsWithoutLifetime(copies) {
+		// It will get an allowed lifetime, which the default one may not be.
+		rotation.Ttl = durationpb.New(time.Second)
+	}
+	prepared, err := c.prepareOperations(copies, c.gateway.readWriteTime())
+	if err != nil {
+		return err
+	}
+	if _, err := c.split(copies, prepared); err != nil {
+		return err
+	}
+	return c.checkLifetimesOf(copies)
 }
 
 func (c *writeCall) prepareParts() (err error) {
@@ -248,6 +277,8 @@ type writeSender struct {
 	unresolvedSecrets []byte
 	// withdrawnAccounts collects that field of the results of all sends.
 	withdrawnAccounts []string
+	// withdrawalHash covers the commit times of those results.
+	withdrawalHash uint64
 	// tokenGenerationTime is that of nodepb.WriteRequest.
 	tokenGenerationTime int64
 }

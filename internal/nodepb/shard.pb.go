@@ -1044,9 +1044,11 @@ type RequestLookup struct {
 	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Reserves the request ID for this fingerprint, in the store's memory.
-	Reserve       bool `protobuf:"varint,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reserve bool `protobuf:"varint,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// The fingerprint from before the request's secrets were resolved, or zero. Attempts with the same one share a reservation.
+	UnresolvedFingerprint uint64 `protobuf:"fixed64,5,opt,name=unresolved_fingerprint,json=unresolvedFingerprint,proto3" json:"unresolved_fingerprint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestLookup) Reset() {
@@ -1105,6 +1107,13 @@ func (x *RequestLookup) GetReserve() bool {
 		return x.Reserve
 	}
 	return false
+}
+
+func (x *RequestLookup) GetUnresolvedFingerprint() uint64 {
+	if x != nil {
+		return x.UnresolvedFingerprint
+	}
+	return 0
 }
 
 type FindRequestIDResponse struct {
@@ -1189,8 +1198,10 @@ type CompleteRevocationRequest struct {
 	// With prefix: the revocation's commit time on this shard, and the one that its caller gets, in Unix nanoseconds.
 	ShardCommitTime    int64 `protobuf:"varint,4,opt,name=shard_commit_time,json=shardCommitTime,proto3" json:"shard_commit_time,omitempty"`
 	ReportedCommitTime int64 `protobuf:"varint,5,opt,name=reported_commit_time,json=reportedCommitTime,proto3" json:"reported_commit_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A hash of the commit times of the withdrawals, or zero. A call with the same one renews no fence.
+	CommitHash    uint64 `protobuf:"fixed64,6,opt,name=commit_hash,json=commitHash,proto3" json:"commit_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteRevocationRequest) Reset() {
@@ -1254,6 +1265,13 @@ func (x *CompleteRevocationRequest) GetShardCommitTime() int64 {
 func (x *CompleteRevocationRequest) GetReportedCommitTime() int64 {
 	if x != nil {
 		return x.ReportedCommitTime
+	}
+	return 0
+}
+
+func (x *CompleteRevocationRequest) GetCommitHash() uint64 {
+	if x != nil {
+		return x.CommitHash
 	}
 	return 0
 }
@@ -3054,13 +3072,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
 	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookups\x12:\n" +
-	"\breleases\x18\x03 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\breleases\"\x91\x01\n" +
+	"\breleases\x18\x03 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\breleases\"\xc8\x01\n" +
 	"\rRequestLookup\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\bR\areserve\"\xab\x02\n" +
+	"\areserve\x18\x04 \x01(\bR\areserve\x125\n" +
+	"\x16unresolved_fingerprint\x18\x05 \x01(\x06R\x15unresolvedFingerprint\"\xab\x02\n" +
 	"\x15FindRequestIDResponse\x12\x16\n" +
 	"\x06reused\x18\x01 \x03(\bR\x06reused\x12(\n" +
 	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\x12\x1c\n" +
@@ -3068,13 +3087,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x12unresolved_secrets\x18\x04 \x03(\v2=.tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntryR\x11unresolvedSecrets\x1aD\n" +
 	"\x16UnresolvedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe4\x01\n" +
 	"\x19CompleteRevocationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\baccounts\x18\x02 \x03(\tR\baccounts\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12*\n" +
 	"\x11shard_commit_time\x18\x04 \x01(\x03R\x0fshardCommitTime\x120\n" +
-	"\x14reported_commit_time\x18\x05 \x01(\x03R\x12reportedCommitTime\"\x1c\n" +
+	"\x14reported_commit_time\x18\x05 \x01(\x03R\x12reportedCommitTime\x12\x1f\n" +
+	"\vcommit_hash\x18\x06 \x01(\x06R\n" +
+	"commitHash\"\x1c\n" +
 	"\x1aCompleteRevocationResponse\"\xa7\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +

@@ -1070,6 +1070,12 @@ func (m *RequestLookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnresolvedFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnresolvedFingerprint))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Reserve {
 		i--
 		if m.Reserve {
@@ -1218,6 +1224,12 @@ func (m *CompleteRevocationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitHash))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.ReportedCommitTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedCommitTime))
@@ -3344,6 +3356,9 @@ func (m *RequestLookup) SizeVT() (n int) {
 	if m.Reserve {
 		n += 2
 	}
+	if m.UnresolvedFingerprint != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3400,6 +3415,9 @@ func (m *CompleteRevocationRequest) SizeVT() (n int) {
 	}
 	if m.ReportedCommitTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedCommitTime))
+	}
+	if m.CommitHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6465,6 +6483,16 @@ func (m *RequestLookup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reserve = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedFingerprint", wireType)
+			}
+			m.UnresolvedFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnresolvedFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6962,6 +6990,16 @@ func (m *CompleteRevocationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitHash", wireType)
+			}
+			m.CommitHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13411,6 +13449,16 @@ func (m *RequestLookup) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reserve = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedFingerprint", wireType)
+			}
+			m.UnresolvedFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnresolvedFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13915,6 +13963,16 @@ func (m *CompleteRevocationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitHash", wireType)
+			}
+			m.CommitHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

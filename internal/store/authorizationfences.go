@@ -34,19 +34,27 @@ type fencedName struct {
 type authorizationFence struct {
 	receiveTime time.Duration
 	checkTime   int64
+	commitHash  uint64
 }
 
 func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval, request *nodepb.CompleteRevocationRequest) {
-	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew)}
+	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew), commitHash: request.GetCommitHash()}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
 	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 	for _, account := range request.GetAccounts() {
-		f.entries.putEntry(fencedName{name: account}, fence)
+		f.putFence(fencedName{name: account}, fence)
 	}
 	if prefix := request.GetPrefix(); prefix != "" {
-		f.entries.putEntry(fencedName{name: prefix, isPrefix: true}, fence)
+		f.putFence(fencedName{name: prefix, isPrefix: true}, fence)
+	}
+}
+
+// putFence keeps an earlier fence of the same commit, so that the repeats of a request cannot starve a token that is valid again.
+func (f *authorizationFences) putFence(name fencedName, fence authorizationFence) {
+	if earlier, _ := f.entries.getEntry(name); fence.commitHash == 0 || fence.commitHash != earlier.commitHash {
+		f.entries.putEntry(name, fence)
 	}
 }
 

@@ -33,3 +33,15 @@ func TestFenceOutlastsADeadlineThatTheClocksProlong(t *testing.T) {
 		require.True(t, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, bounds.Latest+int64(registry.AuthorizationLifetime), now), now)
 	}
 }
+
+func TestOnlyAnotherCommitRenewsAFence(t *testing.T) {
+	var fences authorizationFences
+	for index, step := range []struct {
+		commitHash uint64
+		isRenewed  bool
+	}{{1, true}, {1, false}, {2, true}} {
+		now := time.Duration(index) * time.Second
+		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{Accounts: []string{"admin"}, CommitHash: step.commitHash})
+		require.Equal(t, step.isRenewed, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now), "index=%d", index)
+	}
+}

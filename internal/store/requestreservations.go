@@ -9,7 +9,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// maxReservationCount bounds one generation of reservations, which then takes 13 MB.
+// maxReservationCount bounds one generation of reservations, which then takes 17 MB.
 const maxReservationCount = 400_000
 
 // requestIDReservations gives each request ID to one request at a time, until a leader has either stored it or can no longer
@@ -21,7 +21,7 @@ type requestIDReservations struct {
 }
 
 type requestIDReservation struct {
-	fingerprint uint64
+	fingerprint, unresolvedFingerprint uint64
 	// attemptCount counts the attempts that have not released it. It is free at zero.
 	attemptCount int
 }
@@ -43,13 +43,19 @@ func (r *requestIDReservations) updateReservations(now time.Duration, request *n
 	return isContended
 }
 
-// addAttempts returns false, and changes nothing, if another fingerprint holds the reservation.
+// addAttempts returns false, and changes nothing, if another request holds the reservation.
 func (r *requestIDReservations) addAttempts(lookup *nodepb.RequestLookup, count int) bool {
 	key := maphash.Comparable(r.seed, [...]string{lookup.GetPrincipalName(), lookup.GetRequestId()})
 	current, _ := r.entries.getEntry(key)
-	if current.attemptCount > 0 && current.fingerprint != lookup.GetFingerprint() {
+	isFree, isShared := current.attemptCount == 0, current.unresolvedFingerprint != 0
+	if !isFree && current.fingerprint != lookup.GetFingerprint() && (!isShared || current.unresolvedFingerprint != lookup.GetUnresolvedFingerprint()) {
 		return false
 	}
-	r.entries.putEntry(key, requestIDReservation{lookup.GetFingerprint(), max(current.attemptCount+count, 0)})
+	// An attempt without an unresolved fingerprint ends the sharing.
+	if isFree || isShared && count > 0 {
+		current.fingerprint, current.unresolvedFingerprint = lookup.GetFingerprint(), lookup.GetUnresolvedFingerprint()
+	}
+	current.attemptCount = max(current.attemptCount+count, 0)
+	r.entries.putEntry(key, current)
 	return true
 }
