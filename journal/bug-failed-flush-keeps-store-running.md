@@ -9,3 +9,6 @@
 **Test.** `TestFlushIntoARemovedDirectoryFailsTheDatabase`. The finder's case on processes passes too.
 
 **Cost.** None for a healthy disk.
+
+**EIO on a running store.** A later run injected EIO with `strace` into one store under load: into syncs, log writes, reads, renames, opens and directory calls, in 13 rounds. The store exited in 12 and survived one, without a panic.
+It rejoined each time, and then served all 709 acknowledged documents and no revoked token. That run is not part of the test suite.
