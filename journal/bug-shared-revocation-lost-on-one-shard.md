@@ -10,7 +10,7 @@
 may have the shard's own part or continued after a rollback; it then covers the tokens from before the commit time, and spares their replacements. A wildcard now records its commit time, also revokes an imported token, and brings back its tombstone.
 
 A longer interval would cover a revocation that was interrupted for over 5 s and completed last on this shard. But it would revoke the valid tokens of one that started here, so it was not built.
-Nor are the rows read again when a store returns after the acceptance.
+Nor are the rows read again when a store returns after the acceptance (`TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation`, allowed to fail).
 
 **Tests.** `TestRecoveredShardTakesRevocationsFromTheOtherShards`, on processes, fails without the fix. `TestPrefixRevocationOfAnotherShardSparesItsReplacements`.
 
