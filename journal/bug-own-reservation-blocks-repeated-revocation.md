@@ -11,5 +11,3 @@
 **Test.** `TestRevocationOfASecretIsRepeatedAfterAGatewayCrashAndAnImport`, on processes.
 
 **Cost.** 8 bytes per reservation.
-
-**Open.** `TestRevocationWhoseTombstoneWasRefusedIsRepeatedAfterAGatewayCrash` is marked as expected to fail.

@@ -11,5 +11,3 @@
 **Test.** `TestOnlyAnotherCommitRenewsAFence`.
 
 **Cost.** None.
-
-**Open.** `TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken` is marked as expected to fail.

@@ -13,7 +13,6 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
@@ -92,7 +91,7 @@ func (f *feedStream) sendCommittedEntries() error {
 			err = f.paceCatchUp(f.stream.Context(), entries)
 		}
 		if err == nil {
-			err = transport.SendEntries(f.stream, entries)
+			err = f.stream.Send(&nodepb.EntryBatch{Entries: entries})
 		}
 		if err != nil {
 			return err

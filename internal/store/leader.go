@@ -309,7 +309,6 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		CommitTime:   environment.CommitTime,
 		PreviousHash: proposal.position.GetHash(),
 		Principal:    task.Principal,
-		TokenGroup:   task.TokenGroup,
 		RequestId:    task.RequestID,
 		Mutations:    outcome.Mutations,
 		Operations:   outcome.Operations,

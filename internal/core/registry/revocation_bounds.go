@@ -19,14 +19,6 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 	}
 	t := transaction{reader: reader}
 	for index, revocation := range revocations[:min(len(revocations), len(latestCommitTimes))] {
-		if revocation.isSharedPrefix() {
-			bounded, err := t.boundSharedPrefix(revocation)
-			if err == nil {
-				rows[index].Value, err = bounded.MarshalVT()
-			}
-			t.recordError(err)
-			continue
-		}
 		kind := revocation.key.Kind
 		if kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindSecretID || latestCommitTimes[index] == 0 ||
 			t.getRevokedThrough(kind, string(revocation.key.Name)) >= revocation.sequence {
@@ -36,9 +28,9 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 		if source := findEarlierSource(t.getRecovery(), revocation); source != nil && latestCommitTimes[index] > source.GetCommittedTime() {
 			continue
 		}
-		lastEarlier, beforeFirstLater, err := findRevocationBounds(reader, revocation, latestCommitTimes[index])
-		if revocation.sequence = max(lastEarlier, beforeFirstLater); err == nil {
-			rows[index].Value, err = revocation.buildRow().MarshalVT()
+		bounded := revocation.buildRow()
+		if bounded.Sequence, err = findRevocationBound(reader, revocation, latestCommitTimes[index]); err == nil {
+			rows[index].Value, err = bounded.MarshalVT()
 		}
 		if err != nil {
 			return fmt.Errorf("bound revocation: name=%q: %w", revocation.key.Name, err)
@@ -70,9 +62,8 @@ type createdRow interface {
 	GetCreateTime() int64
 }
 
-// findRevocationBounds returns the sequence of the last covered record that was created by latestCommitTime, and the one before the first later record.
-func findRevocationBounds(reader Reader, revocation lostRevocation, latestCommitTime int64) (lastEarlier, beforeFirstLater uint64, err error) {
-	lastEarlier, beforeFirstLater = uint64(importedSequence), revocation.sequence
+func findRevocationBound(reader Reader, revocation lostRevocation, latestCommitTime int64) (uint64, error) {
+	lastEarlier, beforeFirstLater := uint64(importedSequence), revocation.sequence
 	scanRows := func(kind logentry.Kind, row createdRow) (decodeErr error) {
 		start, end := revocation.getRange().KeyBounds(kind)
 		err := reader.Scan(start, end, func(_, value []byte) bool {
@@ -89,11 +80,11 @@ func findRevocationBounds(reader Reader, revocation lostRevocation, latestCommit
 		})
 		return cmp.Or(err, decodeErr)
 	}
-	err = scanRows(logentry.KindToken, new(logentry.TokenRow))
+	err := scanRows(logentry.KindToken, new(logentry.TokenRow))
 	if err == nil && revocation.key.Kind == logentry.KindAccountRevocation {
 		err = scanRows(logentry.KindAccount, new(logentry.AccountRow))
 	}
-	return lastEarlier, beforeFirstLater, err
+	return max(lastEarlier, beforeFirstLater), err
 }
 
 // getRange returns a range whose valid names are those that the revocation of a name or prefix concerns.

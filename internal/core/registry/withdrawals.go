@@ -1,10 +1,7 @@
 package registry
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -28,18 +25,17 @@ const (
 // tokens which it names, so it names only those that lose a permission, or may have lost it to a request that has not fenced them.
 func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committed effect, withdrawn string, err error) {
 	name, tokenID := requestid.GetTarget(operation)
+	var isWithdrawal bool
 	switch update := operation.GetUpdateAccount(); {
 	case tokenID != "" && operation.GetUpdateToken() == nil:
-		if e.mayTokenWrite(tokenID) {
-			withdrawn = TokenPrincipalPrefix + tokenID
-		}
+		name, isWithdrawal = TokenPrincipalPrefix+tokenID, e.mayTokenWrite(tokenID)
 	case update.GetDisabled() || operation.GetDeleteAccount() != nil || name != "" && IsRevocation(operation):
-		withdrawn = e.describeWithdrawal(name, nil)
+		isWithdrawal = e.mayLoseWrites(name, nil)
 	case update.GetScopes() != nil:
-		withdrawn = e.describeWithdrawal(name, update.GetScopes().GetScopes())
+		isWithdrawal = e.mayLoseWrites(name, update.GetScopes().GetScopes())
 	}
-	if committed, err = e.evaluateOperation(operation); err != nil {
-		withdrawn = ""
+	if committed, err = e.evaluateOperation(operation); err == nil && isWithdrawal {
+		withdrawn = name
 	}
 	return committed, withdrawn, err
 }
@@ -54,32 +50,22 @@ func (e *evaluator) mayTokenWrite(idText string) bool {
 	if row := new(logentry.TokenRow); e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) {
 		return slices.ContainsFunc(row.GetScopes(), allowsWrites)
 	}
-	return e.describeWithdrawal(marker.GetAccount(), nil) != ""
+	return e.mayLoseWrites(marker.GetAccount(), nil)
 }
 
-// describeWithdrawal returns an empty string unless a write in progress may have been authorized by a scope of the name that is not
-// among newScopes. If only an earlier request has removed one, its commit time follows the name.
-func (e *evaluator) describeWithdrawal(name string, newScopes []string) string {
+// mayLoseWrites reports whether a write in progress may have been authorized by a scope of the name that is not among newScopes.
+func (e *evaluator) mayLoseWrites(name string, newScopes []string) bool {
 	if losesWrites(e.loadAccount(name).row.GetScopes(), newScopes) {
-		return name
+		return true
 	}
-	if commitTime, found := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name)); found {
-		return name + " " + hex.EncodeToString(commitTime)
-	}
-	return ""
-}
-
-// ParseWithdrawal splits tessalyv1.WriteResult.withdrawn_account. earlierCommitTime is zero if the request itself has withdrawn access.
-func ParseWithdrawal(withdrawn string) (name string, earlierCommitTime uint64) {
-	name, digits, _ := strings.Cut(withdrawn, " ")
-	earlierCommitTime, _ = strconv.ParseUint(digits, 16, 64) // Without digits it is zero.
-	return name, earlierCommitTime
+	_, isFormerAdmin := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name))
+	return isFormerAdmin
 }
 
 // recordScopeChange must be called for each change of an account's scopes, and for its removal.
-func (t *transaction) recordScopeChange(commitTime int64, name string, oldScopes, newScopes []string) {
+func (t *transaction) recordScopeChange(name string, oldScopes, newScopes []string) {
 	if losesWrites(oldScopes, newScopes) {
-		t.putValue(logentry.NameKey(logentry.KindFormerAdmin, name), binary.BigEndian.AppendUint64(nil, uint64(commitTime)))
+		t.putValue(logentry.NameKey(logentry.KindFormerAdmin, name), nil)
 	}
 }
 
