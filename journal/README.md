@@ -36,6 +36,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
+- [The Go client kept a rotated admin token for a request ID](bug-client-keeps-rotated-admin-token.md)
 - [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
 - [After a corrected clock step, valid tokens counted as expired](bug-clock-step-expires-valid-tokens.md)
 - [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
@@ -74,6 +75,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
 - [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
+- [Held issuances were repeated every 25 ms](bug-held-issuances-have-no-backoff.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
 - [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
@@ -87,10 +89,13 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A key rotation as root locked the vault node out of its keyring](bug-key-rotation-changed-the-owner.md)
 - [A manifest upload that completed after a restart stopped a shard](bug-late-manifest-stopped-archiving.md)
 - [Evidence of a later history stopped nobody](bug-later-history-is-ignored.md)
+- [A crash at the end of a joint configuration left a shard without a leader](bug-leaderless-after-joint-exit.md)
 - [The revocation of a leaked secret left it valid](bug-leaked-secret-stays-valid.md)
 - [An answer from a lease depended on clocks](bug-leases-depend-on-clocks.md)
 - [A store's failure ended a plan or approval](bug-live-rows-not-resumed.md)
 - [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
+- [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
+- [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
@@ -110,6 +115,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
 - [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
+- [A repeated revocation by secret was blocked by its own reservation](bug-own-reservation-blocks-repeated-revocation.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
 - [The plan of a refilling copy omitted a principal's earlier writes](bug-plan-omitted-earlier-writes.md)
@@ -145,8 +151,11 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A repeat applied twice after the admin token was renewed](bug-repeat-with-a-renewed-admin-token.md)
 - [A repeated image lost its rows during a verification](bug-repeated-image-hid-its-rows.md)
 - [A repeated issuance escaped the revocation of its account's tokens](bug-repeated-issuance-escaped-revocation.md)
+- [A repeated recovery call took a re-forming shard for a lost one](bug-repeated-recovery-call-saw-no-state.md)
+- [Repeats of a withdrawal starved an admin token that was valid again](bug-repeated-withdrawal-starves-admin-token.md)
 - [A replaced machine sent nothing to its replacement](bug-replaced-machine-missed-its-replacement.md)
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
+- [An abandoned replica revoked a restored token](bug-replica-revoked-a-restored-token.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
@@ -156,12 +165,14 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
 - [A client's repeats used up its revocation limit](bug-retries-used-up-the-revocation-limit.md)
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
+- [A revocation by SHA-256 bypassed rules of a revocation by ID](bug-revocation-by-digest-bypasses-rules.md)
 - [`vault revocations` accepted a name that no principal can have](bug-revocation-list-accepted-any-principal.md)
 - [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
 - [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
 - [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
 - [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
+- [A seal resumed the history that a recovery had abandoned](bug-seal-outlived-a-recovery.md)
 - [A second acceptance skipped the revocations that the first recovery lost](bug-second-acceptance-skipped-revocations.md)
 - [The tokens of a restored and deleted account were swept early](bug-second-deletion-swept-early.md)
 - [A secret's second import escaped its lost revocation](bug-second-import-escaped-a-lost-revocation.md)
@@ -202,4 +213,6 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
+- [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
+- [A wrong image was confirmed by a copy of itself](bug-wrong-image-confirmed-itself.md)
 - [A wrong image without earlier history was never detected](bug-wrong-image-without-earlier-history.md)
