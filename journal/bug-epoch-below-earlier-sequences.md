@@ -16,6 +16,7 @@ Such an epoch now starts a second later (`TestEpochStartsAfterLostEntriesThatWer
 
 **Still open:** an unknown epoch whose clocks were ahead is above the new one. Its copy merges, but cannot follow the cluster (`TestCopyWithAnAbandonedEpochAheadOfTheClocksArchivesAgain`, expected to fail).
 No fix was built. A copy's extents, index and restores all order by sequence and time, so following needs a second history for one shard, or the removal of the first, which retention forbids. Starting the cluster above that copy would leave commit times ahead
-for as long. Refusing such an epoch at the approval would let one slow vault clock block a rebuild.
+for as long. Refusing such an epoch at the approval would let one slow vault clock block a rebuild. Bounding its first sequence by the vault's clock would let that one clock bring back
+the original bug, whereas this case needs wrong clocks in two zones and a second rebuild without the copy.
 
 **Cost.** Revisions after a recovery have 13 digits. The 46 bits of a gateway's index allow recoveries until 2054. A lost history is assumed to average under 65,536 entries/s on a shard; the standard load has 500.

@@ -14,6 +14,8 @@ The first version let a copy withdraw the opened epoch: the saved entries extend
 A backlog that only an absent store had was still lost if the epoch was opened first: it became part of the boundary, which no store may fill, since no archived hash ends it. But the recovery row has the source's hash. A copy now takes the entries
 that lead to it, and those since the epoch's start, before it acknowledges anything. The rest is an ordinary open gap, and once that is filled the copy derives the epoch's first image. Holding the acknowledgements at the boundary instead would have kept every store's log for ever.
 
+If no reachable store had even the source's entry, nothing divided the boundary. The copy now signs the source's position as an empty extent (`TestEntriesBeforeAnEpochAreAGapAlthoughNoStoreHasTheLastOne`, with mock stores).
+
 An independent model-run test of the recoveries found that a drained store discarded its backlog, because only a replica could serve saved entries. A store now serves them without one.
 
 The test of the absent store had failed once under the race detector, and its marker was loosened on a guess. A saved log of another run shows a failure in its set-up: `vault status` gave up after one TLS handshake of over 2 s. Vault commands now repeat that for 10 s.

@@ -44,7 +44,7 @@ An independent model-run test of this fix found five faults in it:
 
 ## What remains
 
-Two stores that reach nobody else see the same whether the third is down or recovered, and must serve in the first case. For the same reason rolled-back stores serve until a witness reaches them.
+Two stores that reach nobody else see the same whether the third is down or recovered, and must serve in the first case. For the same reason rolled-back stores serve until a witness reaches them (`TestRolledBackStoresRefuseBeforeAWitnessReachesThem`, allowed to fail).
 A rollback of every witness is an earlier moment. If the clocks are rolled back too, only the hashes show it, and so not after a truncation.
 
 **Test.** `tests/later_history_test.go`, `TestVaultEvidenceLastsUntilItIsWithdrawnOrSettled`.

@@ -58,7 +58,7 @@ A rule on the imported token's shard alone would need no other shard, but would 
 No row can make that release refuse an ID whose expiry and slot are unknown. So while any store is not upgraded, the gateway sends no wildcard, revokes the secret and the existing tokens, and returns `UNAVAILABLE` with the store's name.
 A rejection without effect would leave a leaked secret valid for the whole upgrade. The repeats are charged once against the revocation rate, which the Go client's retries would otherwise exhaust.
 
-**Not covered.** A vault copy sends only the wildcards that the shard lacks. If a recovery loses one, and a principal with a prefix revokes the same digest before the copy is heard, the lost one's other prefixes stay uncovered. This was not run.
+Once every store is upgraded, one of an earlier release cannot join, since it would ignore the acknowledged wildcards (`TestStoreThatIgnoresWildcardsIsRefusedOnceAllStoresEnforceThem`).
 
 **Tests.** `TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater`, on processes, and `TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails` were expected failures. `TestWildcardOfAPrincipalWithAPrefixCoversOnlyThatPrefix` covers the shard.
 `TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard` had required an acknowledgement without the other shard, and now requires the effect without one.

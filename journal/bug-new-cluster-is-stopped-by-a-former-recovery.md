@@ -6,6 +6,9 @@
 
 **Cause.** A new cluster has epoch 0, so the vault takes its archived epoch for a later one, and that evidence is final.
 
-**Open.** No fix was built. Letting an opened epoch withdraw the evidence would also let stores that a recovery left out answer again. The runbook now names the case.
+**Fix.** Letting an opened epoch withdraw all such evidence would also let stores that a recovery left out answer again. But their first entry precedes that recovery, and a new cluster's follows it. A store
+now takes a recovery from before its first entry for a fork, which a later opening settles. A store without any entry ignores the evidence, because it cannot tell and has nothing to answer from.
 
-**Test.** `TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne` is expected to fail.
+**Tests.** `TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne`, which was expected to fail, and `TestOnlyARecoveryFromBeforeTheBootstrapCountsAsAFork`.
+
+**Cost.** Such a cluster takes writes again. As in the second release, the vault keeps an `epoch_pending` alarm while the cluster is below its sequences.

@@ -8,6 +8,8 @@
 
 **Fix.** White space and a byte order mark around a native token are ignored. Other text around a well-formed token gives 400. So does a line break in any other secret: trimming that would be a guess, since an imported secret may have any bytes.
 
-**Tests.** `TestOAuthRevocationOfASavedTokenTakesEffectOrFails`.
+A later such test put a tab after `Bearer`, which left an imported secret valid. Any white space now ends the scheme.
+
+**Tests.** `TestOAuthRevocationOfASavedTokenTakesEffectOrFails` and `TestAnyWhiteSpaceMayFollowTheBearerScheme`.
 
 **Cost.** An imported secret that really contains a line break must be revoked by its digest or ID.

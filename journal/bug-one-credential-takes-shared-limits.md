@@ -9,7 +9,7 @@ Found by models' reviews of [the listeners](listener-limits.md) and of [overload
 | `max_connections` connections | The operator's connection is reset. | The limiter sheds only anonymous connections. | `TestOneCredentialCannotTakeEveryConnection` |
 | 49,152 checks on three streams, over a slow link | Another caller's check is `UNAVAILABLE`. | A shard's 32,768 waiters have no shares. | `TestOneCredentialCannotTakeEveryWaitingCheck` |
 | PING frames whose answers it does not read | About 600 KB of live heap per connection that no budget counts | The output queue of `grpcserver` is bounded only per connection. | `TestOutputQueuesAreChargedToABudget` |
-| 3,000 writes of 12 KiB from 30 Go clients, with one core per node | An election within 3 s | Probably the decoding of writes before their admission. The machine was busy too. | `TestWriteFloodCausesNoElection` |
+| 3,000 writes of 12 KiB from 30 Go clients, with one core per node | An election within 3 s | [The node answers its peers late.](#the-election) | `TestWriteFloodCausesNoElection` |
 
 On anonymous connections the PING frames are charged, so the test makes an authenticated call first.
 
@@ -24,3 +24,11 @@ PING replies never raise the limit. The reader first looked at the limit only be
 `TestClosedConnectionsReturnToTheirPrincipalsShare` covers the release.
 
 **Cost.** A fleet with one credential gets 87,500 of 100,000 connections. A waiting check takes one allocation and two lock operations more. Output buffers above 64 KiB are no longer reused.
+
+## The election
+
+On four quiet cores the term changed in 9 of 10 runs, each time once and by a handover of 20 to 90 ms: the peers found the saturated leader's reports late, as they would over a slow link. That is intended, since the other zones' writes then no longer wait for its CPU.
+With the race detector, 9 of 10 runs had an election without a handover, because the heartbeats stopped for longer than the timeout.
+
+**Failed attempt.** Large messages of write streams waited in the pacer of checks. The term still changed in 5 of 5 runs, and in 3 of 5 with the race detector. More writes committed, but the gateway no longer refused any,
+which would leave the backlog of other clients than Go's to time out with unknown outcomes. It was not kept. A separate gateway process avoids the problem.

@@ -23,11 +23,43 @@ Valid answers within 2 s, in thousands per second, over the last 5 s of three al
 
 The pair with 2 processors is within the noise in two of three runs. With one processor, useful answers resumed 5 to 7 s after the pause, and never did before.
 That gateway could not even read and refuse 450,000 checks/s, so many refusals were late. A connection with 100 unary checks/s got almost no answer in time there, before and after: the pacer admits one message per connection in turn.
-That is open, and `TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway` marks it. No fix was tried: equal work per turn would only move the threshold, since unary checks are not shed.
+[Fair turns](#fair-turns-and-shedding-beyond-twice-the-capacity) fixed that later.
 
 **Tests.** `TestOverloadedStreamHasItsExcessRefusedAndTheRestServedInTime`, `TestBacklogIsServedAfterAPauseOrWithoutAnOverload` and `TestInputMarkFollowsWhatTheClientSentBeforeItAnsweredThePing`. A test on processes could only assert speed.
 
 **Cost.** Up to ten PINGs per second on a busy stream. A caller that pipelines more than a busy gateway serves in a second now gets refusals instead of late answers.
+
+## Fair turns, and shedding beyond twice the capacity
+
+The same load, repeated on quiet cores beside one connection with 300 unary checks/s, showed five causes.
+
+| Cause | Fix |
+|---|---|
+| The pacer had one queue, in which a connection has one message. | Each principal has a queue for single requests, small batches, large batches and refusals, and the waiting queues share a round equally. |
+| Each refused message waited for a turn, which cost more than the refusal. | A stream waits once per 200 µs of refusals. |
+| A stream was served for 1 s after each mark. What arrived during that and the refusals was then too old to serve. | The serving time shrinks until a mark is reached in 750 ms. |
+| A wait in the pacer counted as a pause, so for at most 250 ms. | It counts in full. |
+| On three processors the overload queued at the shard's lock. The scheduling delay stayed low, so nothing was paced or shed. | 32 waiters start the pacing. Large batches queue at a lock of their own, so a single check competes with one. |
+
+Valid answers within 2 s, per second, in the second half of single runs of 8 to 20 s. The rows with three processors shared cores with the stores and the generator.
+
+| Processors | Streams × checks per message | Offered | Streams before | After | Unary before | After |
+|---|---|---|---|---|---|---|
+| 1 | 200 × 20 | 300,000 | 199,000 | 227,000 | 0 | 300 |
+| 1 | 200 × 20 | 600,000 | 0 | 169,000 | 0 | 299 |
+| 3 | 400 × 100 | 640,000 | 640,000 | 637,000 | 300 | 299 |
+| 3 | 400 × 100 | 1,200,000 | 5,000 | 882,000 | 0 | 298 |
+
+In the second and fourth rows the old gateway still answered late 4 s after the load's scheduled end.
+
+**Failed.** Delaying the rounds while the lock had over 16 waiters kept unary checks prompt, but cut the capacity from over 640,000 to 570,000. With 128 waiters the unary checks timed out again.
+
+**What remains.** If one message of every stream takes a processor about a second, as with 2,000 streams × 100 or 200 × 2,000, a quarter to a half of the answers are late. The gateway still served 90,000 to 150,000 per second in time, and recovered within 4 s.
+Unary checks are never shed, so a caller whose unary checks alone exceed its share must back off.
+
+**Tests.** `TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway`, `TestStreamIsServedInTimeAlthoughRefusalsOrTurnsTakeLong`, `TestPacingStartsWhenChecksQueueForALock` and `TestOnlyOneBatchQueuesForTheCallersLock`.
+
+**Cost.** A third lock for a batch's waiting check. Once a stream has had refusals, they continue until its queue is below 750 ms.
 
 ## Leases on a saturated host
 

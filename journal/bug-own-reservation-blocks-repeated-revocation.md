@@ -11,3 +11,5 @@
 **Test.** `TestRevocationOfASecretIsRepeatedAfterAGatewayCrashAndAnImport`, on processes.
 
 **Cost.** 8 bytes per reservation.
+
+**Open.** `TestRevocationWhoseTombstoneWasRefusedIsRepeatedAfterAGatewayCrash` is marked as expected to fail.

@@ -14,8 +14,7 @@ Requiring the unrestricted scope for every unknown ID is simpler. But a service 
 A restricted principal that knows a secret's SHA-256, its account and its exact expiry could still revoke that ID first, since nothing distinguishes it from a native one. The revocation of a never-issued ID therefore records the prefixes of all its
 principals, and an import outside them removes it. The marker keeps its sequence, so that no vault copy brings it back as a lost one.
 
-**Not covered.** After a recovery, that row can hide an authorized revocation of the same ID which was lost: a copy sends only what the shard lacks. The import then keeps it, if the ID could have been issued at the recovery, because the other error would make
-a revoked token valid. `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery` is marked as expected to fail. A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier (`TestWriterOfAPrefixCannotBlockAnImportByIssuingItsID`, expected to fail).
+**Not covered.** A writer can also take the ID by issuing it on an account with the same slot. That import fails with the account's name before it binds anything, and succeeds with an expiry one second earlier (`TestWriterOfAPrefixCannotBlockAnImportByIssuingItsID`, expected to fail).
 No fix for that was built, because each breaks a promise. The issuance precedes the import and has the form of any other, so it cannot be refused. An import that takes the ID over would issue it twice, remove an acknowledged token, and have to undo that token's revocation.
 One that lowers the expiry by itself would let the writer shorten the lifetime unnoticed, by a second for each ID.
 Tombstones and revocations from before the fix stay.
@@ -23,3 +22,10 @@ Tombstones and revocations from before the fix stay.
 **Tests.** `TestRevokerOfAPrefixCannotBlockAnImport` and `TestRevokerOfAPrefixCannotBlockAnImportWhoseExpiryItKnows`, on processes, failed before their fixes. `TestRecoveryReappliesNoRevocationThatAnImportHasRemoved` covers the copies.
 
 **Cost.** `/oauth2/revoke` answers a restricted principal with `unauthorized_client` for text that is neither a native token nor imported.
+
+## After a recovery
+
+That row could hide an authorized revocation of the same ID which a recovery had lost, since a copy sent only the IDs that the shard lacked. So the import kept it. A copy now compares the prefixes too, over all archived versions, and the shard merges them.
+A lost issuance clears them. A revocation is disregarded by its prefixes, since a merge changes its sequence. Wildcard IDs follow the same rule.
+
+**Tests.** `TestRevokerOfAPrefixCannotBlockAnImportAfterARecovery`, which was expected to fail, `TestRevokerOfAPrefixHidesNoLostRevocation` and `TestCopyReportsARevocationWhoseRevokersTheShardLacks`. None runs processes.

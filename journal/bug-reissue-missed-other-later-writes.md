@@ -13,3 +13,4 @@
 **Tests.** `TestReissueFollowsRestoredAccountsAndLaterDocuments`. `TestPartialReissueContinues` had used a deletion in place of the sweep, and now expects the failure.
 
 **Cost.** A reissue that continues after the sweep needs a new list. Each recreated account takes two fsyncs and the look-up of its request ID. A new list shows an account that an earlier release reissued as `deleted`.
+An independent model-run test confirmed that. Such an entry equals an operator's, so the list cannot be right for both, and it errs toward issuing nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAnotherCommitRenewsAFence`.
 
 **Cost.** None.
+
+**Open.** `TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken` is marked as expected to fail.

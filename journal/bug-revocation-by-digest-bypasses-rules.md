@@ -12,3 +12,5 @@
 **Tests.** `TestBlockedPrincipalCannotRevokeADeletedTokenByDigest`, `TestVaultReportsADeletedTokenThatWasRevokedByDigest` and `TestBatchWithARevocationByDigestKeepsItsOrderAndItsResults`, on processes.
 
 **Cost.** A blocked principal can revoke no never-imported secret, and its revocation of an imported one outside the range takes effect but is `UNAVAILABLE`. Once a shard has a wildcard, `vault revocations` reads all of its markers.
+
+**Open.** A second model-run test reported that `UNAVAILABLE`, which lasts until the block ends. Ignoring the denial would acknowledge a revocation without its wildcard, and a wildcard's prefixes cannot exclude a range. It is the expected failure in the first test.

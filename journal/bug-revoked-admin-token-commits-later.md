@@ -62,4 +62,7 @@ A further test restarted the revoking gateway, which then knew no span. So it mu
 **Tests.** `TestNoWriteCommitsAfterItsAdminTokenHasExpired`, on processes, and `TestSecondOfTwoOverlappingWithdrawalsRequestsAFence`. Both were marked as failing.
 `TestNoWriteCommitsAfterItsOperatorCertificateIsDenied`, on processes, failed before the fix. It replaces a marked test that only required a deadline.
 
-**Cost.** About 120 bytes in each request of a certificate between nodes. A deny list that only gateways have does not stop such a write. One permanent row for each such name, which earlier releases store without reading it. Each later write of that account's scopes delays its tokens by about 100 ms.
+**Cost.** About 120 bytes in each request of a certificate between nodes. A deny list that only gateways have does not stop such a write. One permanent row for each such name, which earlier releases store without reading it. A later write of that account's scopes delays its tokens by about 100 ms, at most once in 2.5 s.
+At first each did, and an independent model-run test starved a valid token with 20 unchanged updates a second. They now share the fence of the removal (`TestRequestsThatWithdrawNothingShareTheFenceOfAnEarlierOne`).
+
+**Open.** A restore adds no fence, so the write of a token that it removes keeps its deadline, unless the job blocks that token. No fix was tried. `TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken` is marked as expected to fail.

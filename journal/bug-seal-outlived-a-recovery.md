@@ -11,6 +11,8 @@
 | After a reboot | Not valid | Valid |
 
 The first row remains. It needs no seal: two stores with their marks are a quorum, as after a [forced recovery](bug-later-history-is-ignored.md).
+To them it is a restart of two processes while C is down, after which they must serve. No refusal helps either: it also shows if both processes have ended before the recovery, and a mark does not expire.
+`TestFirstMachineOfATrustedCopyResumesNoAbandonedHistory` marks it.
 
 **Cause.** A recovery refused only for a seal that a reachable disk had. To A and B the history is an orderly reboot during C's outage, in which they must serve, so only the recovery can prevent it.
 

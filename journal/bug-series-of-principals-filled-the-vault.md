@@ -21,10 +21,16 @@ The price is that each principal of a series can again take 4 MiB in small opera
 
 The refused principals are kept in `history_refusals.json`. The excess of the others is not, so each restart of all stores during a flood still gives that writer half of the rest.
 
-**Still open.** Enough principals that each write little, one at the sustainable rate, or small writes while the vault is full or cut off. Take a thousand services that each write 100 KB once, and one thief of a thousand
-admin tokens who does the same: the stores see the same entries, and must not stall the first. Only an operator can issue such a token. The outcome is a reported gap, after the alarm `filling`.
+**Tokens of one account.** On processes, 25 tokens of one account, each with 3 MiB of small writes, were never refused by a vault with 80 MiB of space. That is what a runaway job with renewed or parallel tokens does.
+Each entry now has a hash of its admin token's account and reserved scopes, and the excess is counted for that, as it is for a renewed certificate's name. Tokens of one account with different prefixes stay apart.
+It costs 9 bytes per entry, and the replacement of a refused token is refused too, unless it is on another account. Earlier releases ignore the field, and their gateways' writes are counted by token.
+Charging the written prefix was not built: it would refuse the other writers of that prefix, such as one that disables an account.
 
-**Tests.** `TestLargeWritesOfASeriesOfPrincipalsCannotFillTheVault`, `TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes`, `TestStandardLoadIsNotRefusedAfterASeriesOfFloods`, `TestRefusalOutlastsARestartUntilTheVaultHasSpace`.
+**Not fixable within the brief.** Small writes of enough different accounts or certificates, of one at the sustainable rate, or while the vault is full or cut off. Take a thousand services that each write 100 KB once, and one thief of their
+admin tokens who does the same: the stores see the same entries. Finite disks must then refuse both or drop history, and the brief forbids stalling live writes for the vault, but allows a reported gap.
+Only an operator can issue such a token, and the alarm `filling` comes first.
+
+**Tests.** `TestSeriesOfTokensOfOneAccountCannotFillTheVault` (processes), `TestLargeWritesOfASeriesOfPrincipalsCannotFillTheVault`, `TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes`, `TestStandardLoadIsNotRefusedAfterASeriesOfFloods`, `TestRefusalOutlastsARestartUntilTheVaultHasSpace`.
 `TestOrdinaryWritesOfAnyNumberOfPrincipalsCannotFillTheVault` is expected to fail.
 
 **Cost.** Once the remaining space is below half of what floods have taken, for any reason, another principal's burst gets a sixteenth of the rest instead of half. One fsync whenever the number of refused principals changes.

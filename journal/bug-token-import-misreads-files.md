@@ -20,3 +20,5 @@ Generated variants of each kind of input showed no other misreading: both token 
 **Tests.** `TestTokenCommandsWithInputAsPeopleHaveIt`, on processes, `TestCSVDocumentsAreExact`, `TestTokenOnStdinMayHaveAByteOrderMark` and `TestBadTokenRecordIsReportedWithItsLine`. All failed before the fix.
 
 **Cost.** A file whose first line ends with a lone CR cannot end later ones with a lone LF.
+
+A later model-run test found that an unquoted document in the first column lost a leading U+FEFF, which passed for the byte order mark of a concatenated file. It is now dropped there only before a header, a quote or a blank line (`TestCSVDocumentsAreExact`).

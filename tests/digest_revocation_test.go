@@ -1,15 +1,20 @@
 package tests
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func (c *testCluster) revokeByDigest(secret string) client.WriteResult {
@@ -149,6 +154,23 @@ func TestBlockedPrincipalCannotRevokeADeletedTokenByDigest(t *testing.T) {
 	id, _ := token.IdentifySecret(deleted.Token)
 	c.commitWrite(client.RevokeToken{TokenID: id.Digest().ID().String()})
 	requireDenial()
+
+	c.commitWrite(client.CreateAccount{Name: "outside"})
+	c.requireImport(client.ImportImported, describeImport("outside", "secret"))
+	ctx, service := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
+	var outsideErr error
+	c.waitUntil(func() error {
+		_, outsideErr = service.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256("secret")})
+		if strings.Contains(fmt.Sprint(outsideErr), "is blocked by restore job") {
+			return nil
+		}
+		return outsideErr
+	})
+	c.requireInvalid("secret", client.InvalidRevoked)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.NoError(t, outsideErr, "the imported token is outside the job's range")
+	})
+
 	c.runner.decodeJSON(new(restoreOutput), exitSuccess, "--timeout", "1m", "restore", "approve", job.JobID, "--wait")
 	c.requireValid(deleted.Token)
 }

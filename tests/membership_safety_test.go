@@ -163,3 +163,23 @@ func TestStoreWithoutItsRaftLogKeepsNoShardThatHasMoved(t *testing.T) {
 	})
 	c.changeMembership("drain-node", "a1")
 }
+
+// The returned replica knows only voters that have been removed, so it is never verified and never applies its log again.
+func TestStoreWhoseFormerVotersWereRemovedFinishesItsDrain(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2})
+	c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime)
+	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
+	require.NoError(t, c.KillNodes(voters[0]))
+	c.changeMembership("drain-node", voters[0], "--detach")
+	for _, name := range voters[1:] {
+		c.changeMembership("drain-node", name)
+		c.changeMembership("remove-node", name)
+		require.NoError(t, c.KillNodes(name))
+	}
+	c.startNodes(voters[0])
+	c.waitUntil(func() error {
+		return checkLogMatches(c.getNode(voters[0]).LogFile, `removing a replica that has moved.* group=1`)
+	})
+	c.changeMembership("drain-node", voters[0])
+}

@@ -2,6 +2,9 @@ package tests
 
 import (
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -207,4 +210,23 @@ func TestVoterThatMissedTheBootstrapServesWithOnePeer(t *testing.T) {
 	require.True(t, c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
 	c.startNodes("a1")
 	c.requireValid(subject.Token)
+}
+
+// To a1's first machine and b1, this is a restart of two processes while c1 is down, after which they must serve.
+func TestFirstMachineOfATrustedCopyResumesNoAbandonedHistory(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.waitUntilSafeToStopAZone()
+	require.NoError(t, errors.Join(c.KillNodes("a1", "b1"), c.SaveData("a1")))
+	runtimeDirectory, firstRuntime := filepath.Join(provision.Directory(c.Directory()).NodeDirectory("a1"), "runtime"), t.TempDir()
+	require.NoError(t, errors.Join(os.CopyFS(firstRuntime, os.DirFS(runtimeDirectory)), c.ClearRuntimeDirectory("a1")))
+	c.startNodes("a1")
+	c.trustOneShard()
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+
+	require.NoError(t, errors.Join(c.KillNodes("a1", "c1"), c.RestoreData("a1")))
+	require.NoError(t, exec.CommandContext(c.ctx, "cp", "-R", firstRuntime+"/.", runtimeDirectory+"/").Run())
+	c.startNodes("a1", "b1")
+	isValid := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 3*refusalTimeout)
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
 }

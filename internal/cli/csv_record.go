@@ -65,6 +65,17 @@ func findPadding(parser *csv.Reader, cellIndex int, record []byte, firstLine int
 
 func (r *csvRecordReader) hasLineEnd() bool { return bytes.HasSuffix(r.record, []byte("\n")) }
 
+// hasByteOrderMarkInDocument reports whether the current line starts with one that belongs to an unquoted document, and not to a
+// concatenated file.
+func (r *csvRecordReader) hasByteOrderMarkInDocument() bool {
+	line, hasMark := bytes.CutPrefix(r.lines.scanner.Bytes(), []byte(byteOrderMark))
+	if !hasMark || r.documentColumn != 0 || len(bytes.TrimSpace(line)) == 0 || line[0] == '"' {
+		return false
+	}
+	_, header := findCSVHeader(line)
+	return header == nil
+}
+
 // Read gives the parser one line at a time, so that it reads none of the next record.
 func (r *csvRecordReader) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
@@ -72,7 +83,7 @@ func (r *csvRecordReader) Read(buffer []byte) (int, error) {
 			return 0, cmp.Or(r.lines.getError(), io.EOF)
 		}
 		line, start := r.lines.getLine(), len(r.record)
-		if r.isInsideQuotes {
+		if r.isInsideQuotes || r.hasByteOrderMarkInDocument() {
 			line = r.lines.scanner.Bytes()
 		}
 		r.record, r.isInsideQuotes = append(r.record, line...), r.isInsideQuotes != (bytes.Count(line, []byte(`"`))%2 == 1)

@@ -42,16 +42,17 @@ func TestTokenFilesAsPeopleSaveThemGiveTheSameRecords(t *testing.T) {
 
 func TestCSVDocumentsAreExact(t *testing.T) {
 	for content, expected := range map[string]string{
-		"account,sha256,document\na,$1,  owner: a \n":                         "  owner: a ",
-		"document,account,sha256\n  owner: a,a,$1\n":                          "  owner: a",
-		"account,sha256,document\na,$1,\"a\r\n\"\"b\"\"\r\r\n\ufeffc\n\"\r\n": "a\r\n\"b\"\r\r\n\ufeffc\n",
-		"account, sha256, document\na, $1, owner: a\n":                        "owner: a",
-		"account,sha256,document\na, $1, \" owner: a\"\n":                     " owner: a",
-		"account,sha256,document\na, \"$1\",  owner: a\n":                     "  owner: a",
-		"account,sha256,document\n\r\n\"a\n\", \"$1\",  \r\n":                 "  ",
-		"\"account\", \"sha256\", \"document\"\na, $1, owner: a\n":            "owner: a",
-		"account\tsha256\tdocument\na\t$1\t owner: a\n":                       " owner: a",
-		"account,sha256,document\ra,$1,\"a\rb\nc\r\nd\n\re\"\r":               "a\rb\nc\r\nd\n\re",
+		"account,sha256,document\na,$1,  owner: a \n":                            "  owner: a ",
+		"document,account,sha256\n  owner: a,a,$1\n":                             "  owner: a",
+		"account,sha256,document\na,$1,\"a\r\n\"\"b\"\"\r\r\n\ufeffc\n\"\r\n":    "a\r\n\"b\"\r\r\n\ufeffc\n",
+		"document,account,sha256\n\ufeffdocument,account,sha256\n\ufeffa,a,$1\n": "\ufeffa",
+		"account, sha256, document\na, $1, owner: a\n":                           "owner: a",
+		"account,sha256,document\na, $1, \" owner: a\"\n":                        " owner: a",
+		"account,sha256,document\na, \"$1\",  owner: a\n":                        "  owner: a",
+		"account,sha256,document\n\r\n\"a\n\", \"$1\",  \r\n":                    "  ",
+		"\"account\", \"sha256\", \"document\"\na, $1, owner: a\n":               "owner: a",
+		"account\tsha256\tdocument\na\t$1\t owner: a\n":                          " owner: a",
+		"account,sha256,document\ra,$1,\"a\rb\nc\r\nd\n\re\"\r":                  "a\rb\nc\r\nd\n\re",
 	} {
 		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(content))))
 		require.Len(t, lines, 1, content)

@@ -12,6 +12,8 @@ const (
 	maxCheckBacklogAge = freshness.QueryTimeout / 2
 	// maxCountedGap is the most that the time between two messages adds to that age, since either process may have been paused.
 	maxCountedGap = maxCheckBacklogAge / 4
+	// targetCheckBacklogAge is how long a stream whose excess is being refused should take to reach its mark.
+	targetCheckBacklogAge = maxCheckBacklogAge * 3 / 4
 	// A mark costs a PING, so it is advanced only after both minMarkInterval and minChecksPerMark.
 	minMarkInterval  = 100 * time.Millisecond
 	minChecksPerMark = 256
@@ -29,6 +31,10 @@ type checkBacklog struct {
 	// age and checkCount are counted from the last advance of the mark.
 	age        time.Duration
 	checkCount int
+	// refusalTime is the part of maxCheckBacklogAge that is reserved for refusing the rest of the backlog. What the caller
+	// sends meanwhile waits too, and would otherwise be served late.
+	refusalTime time.Duration
+	isRefusing  bool
 }
 
 // admitMessage reports whether to serve a message that was read at the monotonic time now.
@@ -37,12 +43,36 @@ func (b *checkBacklog) admitMessage(marker inputMarker, now time.Duration, check
 		*b = checkBacklog{lastMessageTime: now}
 		return true
 	}
-	b.lastMessageTime, b.age, b.checkCount = now, b.age+min(now-b.lastMessageTime, maxCountedGap), b.checkCount+checkCount
-	if b.age < minMarkInterval || b.checkCount < minChecksPerMark {
+	gap := now - b.lastMessageTime
+	if gap > maxCountedGap {
+		gap, b.refusalTime = maxCountedGap, 0
+	}
+	b.lastMessageTime, b.age, b.checkCount = now, b.age+gap, b.checkCount+checkCount
+	if !b.isRefusing && (b.age < minMarkInterval || b.refusalTime == 0 && b.checkCount < minChecksPerMark) {
 		return true
 	}
 	if marker.AdvanceInputMark() {
-		b.age, b.checkCount = 0, 0
+		*b = checkBacklog{lastMessageTime: now, refusalTime: maxCheckBacklogAge - b.computeNextServingTime()}
 	}
-	return b.age <= maxCheckBacklogAge
+	b.isRefusing = b.age >= maxCheckBacklogAge-b.refusalTime
+	return !b.isRefusing
+}
+
+// countPacingDelay follows a message's wait in the pacer, which among thousands of streams exceeds maxCountedGap without any pause.
+func (b *checkBacklog) countPacingDelay(now time.Duration) {
+	b.lastMessageTime, b.age = now, b.age+now-b.lastMessageTime
+}
+
+// computeNextServingTime returns how long to serve after a mark. The oldest message that follows the mark has waited for b.age.
+func (b *checkBacklog) computeNextServingTime() time.Duration {
+	servingTime := maxCheckBacklogAge - b.refusalTime
+	switch {
+	case !b.isRefusing:
+		return min(2*servingTime, maxCheckBacklogAge)
+	case b.refusalTime > 0 && b.age > maxCheckBacklogAge:
+		return 0
+	default:
+		servedFraction := float64(servingTime) / float64(max(b.age, servingTime, 1))
+		return max(time.Duration(servedFraction*float64(targetCheckBacklogAge)), minMarkInterval)
+	}
 }

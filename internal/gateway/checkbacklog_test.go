@@ -13,7 +13,7 @@ import (
 type queuedStream struct {
 	backlog                               checkBacklog
 	sendInterval, now, sendTime, markTime time.Duration
-	maxServedDelay                        time.Duration
+	pacingDelay, maxServedDelay           time.Duration
 	servedCount, refusedCount             int
 }
 
@@ -29,6 +29,8 @@ func (s *queuedStream) serveFor(duration time.Duration, isOverloaded bool) {
 	const serviceTime, refusalTime = 10 * time.Millisecond, time.Millisecond
 	for endTime := s.now + duration; s.now < endTime; s.sendTime += s.sendInterval {
 		if s.now = max(s.now, s.sendTime); s.backlog.admitMessage(s, s.now, 100, isOverloaded) {
+			s.now += s.pacingDelay
+			s.backlog.countPacingDelay(s.now)
 			s.now, s.servedCount, s.maxServedDelay = s.now+serviceTime, s.servedCount+1, max(s.maxServedDelay, s.now-s.sendTime)
 		} else {
 			s.now, s.refusedCount = s.now+refusalTime, s.refusedCount+1
@@ -59,4 +61,23 @@ func TestBacklogIsServedAfterAPauseOrWithoutAnOverload(t *testing.T) {
 	pipelined := &queuedStream{sendInterval: time.Millisecond}
 	pipelined.serveFor(time.Minute, false)
 	require.Zero(t, pipelined.refusedCount)
+}
+
+func TestStreamIsServedInTimeAlthoughRefusalsOrTurnsTakeLong(t *testing.T) {
+	for name, stream := range map[string]*queuedStream{
+		"refusals take 80% of the time": {sendInterval: 1250 * time.Microsecond},
+		"a turn takes 600 ms":           {sendInterval: 100 * time.Millisecond, pacingDelay: 600 * time.Millisecond},
+	} {
+		stream.serveFor(time.Minute, true)
+		stream.maxServedDelay, stream.servedCount = 0, 0
+		stream.serveFor(time.Minute, true)
+		require.Less(t, stream.maxServedDelay, freshness.QueryTimeout, name)
+		require.Greater(t, stream.servedCount, 50, name)
+
+		stream.sendInterval, stream.pacingDelay = 20*time.Millisecond, 0
+		stream.serveFor(3*time.Second, true)
+		stream.refusedCount = 0
+		stream.serveFor(time.Minute, true)
+		require.Zero(t, stream.refusedCount, name)
+	}
 }

@@ -33,6 +33,6 @@ func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []s
 	if err := identified.readAuthorization(authorization); err != nil {
 		return nil, err
 	}
-	identified.gateway.paceChecks(ctx, workPerHTTPRequest, 1)
+	identified.gateway.paceSingleCheck(ctx, workPerHTTPRequest)
 	return identified.startCheck(tokenString, sendTime, requirement, storage).wait(ctx)
 }

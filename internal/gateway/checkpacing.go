@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -14,15 +16,55 @@ const (
 	workPerToken       = 2 * time.Microsecond
 )
 
-// paceChecks precedes the checks of one request or message, whose context is ctx. It keeps the connection's reader during
-// a wait, so that the backlog stays with the caller. The poller's runners never wait: they limit themselves.
-func (g *Gateway) paceChecks(ctx context.Context, messageWork time.Duration, checkCount int) {
-	g.metrics.checkRate.countMessage(checkCount)
-	g.paceWork(ctx, messageWork+time.Duration(checkCount)*workPerToken)
+// A refused message is part of a backlog, so it shares its system calls with others. None of its tokens is parsed.
+const (
+	workPerRefusedMessage = 4 * time.Microsecond
+	workPerRefusedToken   = 100 * time.Nanosecond
+	// minPacedRefusalWork accumulates before a stream waits, because a wait costs more than a refusal.
+	minPacedRefusalWork = 200 * time.Microsecond
+)
+
+// paceSingleCheck precedes the check of one request, whose context is ctx.
+func (g *Gateway) paceSingleCheck(ctx context.Context, requestWork time.Duration) {
+	g.metrics.checkRate.countMessage(1)
+	g.paceWork(ctx, overload.KindSingleRequest, requestWork+workPerToken)
 }
 
-func (g *Gateway) paceWork(ctx context.Context, work time.Duration) {
-	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
-		pacer.Wait(work)
+// paceBatch precedes the checks of one message, and returns false if they must be refused.
+func (s *checkStream) paceBatch(ctx context.Context, checkCount int) (isAdmitted bool) {
+	g, kind := s.gateway, overload.KindLargeBatch
+	if checkCount < minChecksPerMessage {
+		kind = overload.KindSmallBatch
 	}
+	g.metrics.checkRate.countMessage(checkCount)
+	isPacing, work := g.admission.checks.IsPacing(), workPerMessage+time.Duration(checkCount)*workPerToken
+	if isAdmitted = s.backlog.admitMessage(s.call, g.options.Clock.Monotonic(), checkCount, isPacing); !isAdmitted {
+		if s.refusalWork += workPerRefusedMessage + time.Duration(checkCount)*workPerRefusedToken; s.refusalWork < minPacedRefusalWork {
+			return false
+		}
+		kind, work, s.refusalWork = overload.KindRefusal, s.refusalWork, 0
+	}
+	if isPacing {
+		g.paceWork(ctx, kind, work)
+		s.backlog.countPacingDelay(g.options.Clock.Monotonic())
+	}
+	return isAdmitted
+}
+
+// paceWork keeps the connection's reader during a wait, so that the backlog stays with the caller. The poller's runners never
+// wait: they limit themselves.
+func (g *Gateway) paceWork(ctx context.Context, kind overload.MessageKind, work time.Duration) {
+	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
+		pacer.Wait(overload.Flow{Principal: connlimit.FromContext(ctx).GetPrincipal(), Kind: kind}, work)
+	}
+}
+
+// submitFromBatch is submit for one of a message's checkCount checks. Large batches queue at a lock of their own, so that a single
+// check competes with one of them at a time. Its connection could otherwise make one check for each batch of every stream.
+func (c *check) submitFromBatch(checkCount int, done func(*check)) {
+	if target := c.shard; checkCount >= minChecksPerMessage {
+		target.callerQueue.Lock(&target.batchMutex)
+		defer target.batchMutex.Unlock()
+	}
+	c.submit(done)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -51,7 +52,7 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 		return nil, origin.err
 	}
 	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	s.gateway.paceChecks(ctx, workPerMessage, 1)
+	s.gateway.paceSingleCheck(ctx, workPerMessage)
 	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
 	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
 		started.respondLater(call)
@@ -115,9 +116,11 @@ type checkStream struct {
 	call    *grpcserver.Call
 	end     context.CancelCauseFunc
 	charge  *connlimit.Charge
-	// request and backlog belong to receiveBatch, which reuses the lists.
+	// request, backlog and refusalWork belong to receiveBatch, which reuses the lists.
 	request tessalyv1.CheckStreamRequest
 	backlog checkBacklog
+	// refusalWork has not been paced yet.
+	refusalWork time.Duration
 
 	sendMutex sync.Mutex
 	isClosed  bool
@@ -197,14 +200,7 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	isAdmitted := s.backlog.admitMessage(s.call, s.gateway.options.Clock.Monotonic(), len(request.GetTokens()), s.gateway.admission.checks.IsPacing())
-	if isAdmitted {
-		s.gateway.paceChecks(ctx, workPerMessage, len(request.GetTokens()))
-	} else {
-		// A refusal reads no token.
-		s.gateway.metrics.checkRate.countMessage(len(request.GetTokens()))
-		s.gateway.paceWork(ctx, workPerMessage)
-	}
+	isAdmitted := s.paceBatch(ctx, len(request.GetTokens()))
 	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
 	err = s.serveBatch(ctx, request, isAdmitted)
 	*request = tessalyv1.CheckStreamRequest{
@@ -320,7 +316,7 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 			slotCount, needsCharge = slotCount-1, false
 			reference := charged
 			reference.addReferences(1)
-			buffers.check.submit(func(finished *check) {
+			buffers.check.submitFromBatch(len(tokens), func(finished *check) {
 				defer reference.addReferences(-1)
 				requirement.Apply(finished.response)
 				s.addDelayedResult(checkID, finished.response)

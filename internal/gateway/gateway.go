@@ -129,6 +129,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	shards := make([]*shard, current.GetShardCount())
 	for number := range shards {
 		shards[number] = newShard(uint32(number), &g.prober)
+		shards[number].callerQueue = &g.admission.checks.Locks
 		if local := g.options.LocalStore; local != nil {
 			shards[number].witness = shardWitness{local, uint32(number)}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -158,12 +159,10 @@ func (c *writeCall) sendWildcardIDs(ctx context.Context, digests []token.Digest)
 
 // checkWildcardsEnforced fails while a store of an earlier release could lead a shard.
 func (g *Gateway) checkWildcardsEnforced() error {
-	for _, node := range g.options.Topology.Get().GetNodes() {
-		if node.GetStoreId() != 0 && node.GetFormatLevel() < logentry.WildcardFormatLevel {
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-				"store=%q has format_level=%d, expected at least %d, and could still issue or restore a native token with this SHA-256; upgrade or remove it",
-				node.GetName(), node.GetFormatLevel(), logentry.WildcardFormatLevel)
-		}
+	if store := topology.FindStoreBelowFormatLevel(g.options.Topology.Get(), logentry.WildcardFormatLevel); store != nil {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"store=%q has format_level=%d, expected at least %d, and could still issue or restore a native token with this SHA-256; upgrade or remove it",
+			store.GetName(), store.GetFormatLevel(), logentry.WildcardFormatLevel)
 	}
 	return nil
 }

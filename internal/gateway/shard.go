@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/budget"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -37,6 +38,10 @@ type shard struct {
 
 	// callerMutex is taken before mutex. See updateHolderForCaller.
 	callerMutex sync.Mutex
+	// batchMutex is taken before callerMutex. See check.submitFromBatch.
+	batchMutex sync.Mutex
+	// callerQueue counts the waiters of both.
+	callerQueue *overload.LockQueue
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
@@ -160,7 +165,7 @@ func (s *shard) updateHolder(update func()) bool {
 // updateHolderForCaller is updateHolder for a caller's request. Those queue at a lock of their own, so a message from a store
 // competes with one at a time. Behind all, a stream would become slower with each check that waits for it.
 func (s *shard) updateHolderForCaller(update func()) bool {
-	s.callerMutex.Lock()
+	s.callerQueue.Lock(&s.callerMutex)
 	defer s.callerMutex.Unlock()
 	return s.updateHolder(update)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,8 @@ const (
 	// sameZoneAttemptCount attempts wait for a replica in the gateway's zone, which may be starting too. A
 	// snapshot from another zone can take several times as long.
 	sameZoneAttemptCount = 20
+	// stalledSourceAvoidance is how long other replicas are preferred after a timeout. A store with a stalled disk still answers pings.
+	stalledSourceAvoidance = time.Minute
 )
 
 // snapshotLoader fills the shards' indexes from the replicas. slots bounds the loads in progress.
@@ -33,32 +36,19 @@ type snapshotLoader struct {
 	*router
 	slots     *semaphore.Weighted
 	loadCount prometheus.Counter
+	// stallTimes has the time.Time of the last snapshotChunkTimeout, by store ID.
+	stallTimes sync.Map
 }
 
 // keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
 func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 	defer target.unload()
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		replicas := l.listReplicas(target)
-		if leader := target.leader.Load(); leader != nil && target.hasDiverged.Load() {
-			// Only the leader's snapshot can show that its history lacks what this gateway has received.
-			replicas = []*session{leader.session}
-		} else if leader != nil && target.isSnapshotTooOld.Load() {
-			// The replica that gave the last snapshot may still be behind the leader's log.
-			replicas = []*session{leader.session}
-		} else if attempt < sameZoneAttemptCount && l.hasReplicaInZone(target) {
-			replicas = slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != l.options.Zone })
-		}
-		if !l.isStopped(target) && len(replicas) > 0 {
-			source := replicas[attempt%len(replicas)]
-			if err := l.loadSnapshot(ctx, target, source); err != nil {
-				l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
-			} else {
-				attempt = -1
-				select {
-				case <-target.reloadSignal:
-				case <-ctx.Done():
-				}
+		if l.tryLoad(ctx, target, attempt) {
+			attempt = -1
+			select {
+			case <-target.reloadSignal:
+			case <-ctx.Done():
 			}
 		}
 		select {
@@ -66,6 +56,46 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// tryLoad selects the source only once it has a slot, because the loads before it may find a store stalled.
+func (l *snapshotLoader) tryLoad(ctx context.Context, target *shard, attempt int) (isLoaded bool) {
+	if l.slots.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer l.slots.Release(1)
+	sources := l.listSources(target, attempt)
+	if l.isStopped(target) || len(sources) == 0 {
+		return false
+	}
+	source := sources[attempt%len(sources)]
+	err := l.loadSnapshot(ctx, target, source)
+	if err != nil {
+		l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
+	}
+	return err == nil
+}
+
+func (l *snapshotLoader) listSources(target *shard, attempt int) []*session {
+	// Only the leader's snapshot can show that its history lacks what this gateway has received. The replica that gave a
+	// snapshot which was too old may still be behind the leader's log.
+	if leader := target.leader.Load(); leader != nil && (target.hasDiverged.Load() || target.isSnapshotTooOld.Load()) {
+		return []*session{leader.session}
+	}
+	replicas := l.listReplicas(target)
+	if others := slices.DeleteFunc(slices.Clone(replicas), l.hasStalled); len(others) > 0 && len(others) < len(replicas) {
+		return others
+	} else if len(others) > 0 && attempt < sameZoneAttemptCount && l.hasReplicaInZone(target) {
+		return slices.DeleteFunc(replicas, func(replica *session) bool { return replica.zone != l.options.Zone })
+	}
+	return replicas
+}
+
+func (l *snapshotLoader) recordStall(source *session) { l.stallTimes.Store(source.storeID, time.Now()) }
+
+func (l *snapshotLoader) hasStalled(source *session) bool {
+	stallTime, found := l.stallTimes.Load(source.storeID)
+	return found && time.Since(stallTime.(time.Time)) < stalledSourceAvoidance
 }
 
 func (l *snapshotLoader) hasReplicaInZone(target *shard) bool {
@@ -76,16 +106,11 @@ func (l *snapshotLoader) hasReplicaInZone(target *shard) bool {
 }
 
 func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source *session) error {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer l.slots.Release(1)
-
 	start := time.Now()
 	loaded := index.New(uint32(len(l.getShards())))
 	witnessed, epoch := target.getWitnessedHistory()
 	isExcluded := false
-	position, err := readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error {
+	position, err := l.readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error {
 		if isExcluded = witnessed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < witnessed.sequence {
 			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), witnessed.sequence)
 		}
@@ -111,14 +136,17 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 }
 
 // readSnapshot applies a replica's validity rows to the index and returns their position. It stops if checkFirst fails.
-func readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index, checkFirst func(*nodepb.SnapshotChunk) error) (*logentry.Position, error) {
+func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index, checkFirst func(*nodepb.SnapshotChunk) error) (*logentry.Position, error) {
 	client, err := source.dial(transport.LaneBulk)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(snapshotChunkTimeout, cancel)
+	watchdog := time.AfterFunc(snapshotChunkTimeout, func() {
+		l.recordStall(source)
+		cancel()
+	})
 	defer watchdog.Stop()
 	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber, AcceptsPackedRows: true})
 	if err != nil {

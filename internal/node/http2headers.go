@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -11,6 +12,9 @@ import (
 
 // A frame header is length[3] type[1] flags[1] stream_id[4] (RFC 9113 section 4.1).
 const frameHeaderBytes = 9
+
+// maxFramesPerWrite are read during one blocked write. Each may queue a control frame, which no memory budget counts.
+const maxFramesPerWrite = 64
 
 // applyHeaderTimeoutToHTTP2 extends the server's ReadHeaderTimeout, which net/http applies only to HTTP/1.
 //
@@ -30,6 +34,7 @@ func applyHeaderTimeoutToHTTP2(server *http.Server) error {
 }
 
 // headerTimingConnection follows the frames of its input, and fails a read once a header block has been incomplete for timeout.
+// It also stops reading while the client does not read.
 type headerTimingConnection struct {
 	*tls.Conn
 	timeout time.Duration
@@ -39,9 +44,23 @@ type headerTimingConnection struct {
 	headerBytes, payloadBytes int
 	// isLastFragment is set if the present frame ends a header block.
 	isInBlock, isLastFragment bool
+	// frameCount is counted from the reader's last wait for writeMutex, which is held during a write.
+	frameCount int
+	writeMutex sync.Mutex
+}
+
+func (c *headerTimingConnection) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.Conn.Write(data)
 }
 
 func (c *headerTimingConnection) Read(buffer []byte) (int, error) {
+	if c.frameCount >= maxFramesPerWrite {
+		c.writeMutex.Lock()
+		c.frameCount = 0
+		c.writeMutex.Unlock()
+	}
 	byteCount, err := c.Conn.Read(buffer)
 	for input := buffer[:byteCount]; len(input) > 0; {
 		consumedBytes := min(c.payloadBytes, len(input))
@@ -60,6 +79,7 @@ func (c *headerTimingConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *headerTimingConnection) startFrame() {
+	c.frameCount++
 	c.headerBytes, c.payloadBytes = 0, int(c.header[0])<<16|int(c.header[1])<<8|int(c.header[2])
 	if kind := http2.FrameType(c.header[3]); kind != http2.FrameHeaders && kind != http2.FrameContinuation {
 		return

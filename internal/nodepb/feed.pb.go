@@ -374,7 +374,9 @@ func (x *PullEntriesRequest) GetPollInterval() int64 {
 type EntryBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Consecutive entries, each exactly as logentry.Encode produced it.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The bytes of the next message, if that is large. The receiver extends its timeout for it.
+	NextBatchSize uint32 `protobuf:"varint,2,opt,name=next_batch_size,json=nextBatchSize,proto3" json:"next_batch_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *EntryBatch) GetEntries() [][]byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *EntryBatch) GetNextBatchSize() uint32 {
+	if x != nil {
+		return x.NextBatchSize
+	}
+	return 0
 }
 
 type AcknowledgeArchiveRequest struct {
@@ -682,10 +691,11 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12+\n" +
 	"\x11required_sequence\x18\x03 \x01(\x04R\x10requiredSequence\x12#\n" +
-	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"&\n" +
+	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"N\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xcc\x05\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12&\n" +
+	"\x0fnext_batch_size\x18\x02 \x01(\rR\rnextBatchSize\"\xcc\x05\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
 	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
 	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x123\n" +

@@ -706,6 +706,51 @@ func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
 	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
+type ReadSharedRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects later commit times, in Unix nanoseconds.
+	AfterTime     int64 `protobuf:"varint,1,opt,name=after_time,json=afterTime,proto3" json:"after_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSharedRevocationsRequest) Reset() {
+	*x = ReadSharedRevocationsRequest{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSharedRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSharedRevocationsRequest) ProtoMessage() {}
+
+func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSharedRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ReadSharedRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadSharedRevocationsRequest) GetAfterTime() int64 {
+	if x != nil {
+		return x.AfterTime
+	}
+	return 0
+}
+
 type GetShardRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -715,7 +760,7 @@ type GetShardRecoveryRequest struct {
 
 func (x *GetShardRecoveryRequest) Reset() {
 	*x = GetShardRecoveryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +772,7 @@ func (x *GetShardRecoveryRequest) String() string {
 func (*GetShardRecoveryRequest) ProtoMessage() {}
 
 func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +785,7 @@ func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetShardRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetShardRecoveryRequest) GetShard() uint32 {
@@ -763,7 +808,7 @@ type AcceptShardLossRequest struct {
 
 func (x *AcceptShardLossRequest) Reset() {
 	*x = AcceptShardLossRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +820,7 @@ func (x *AcceptShardLossRequest) String() string {
 func (*AcceptShardLossRequest) ProtoMessage() {}
 
 func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +833,7 @@ func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptShardLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptShardLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptShardLossRequest) GetShard() uint32 {
@@ -834,7 +879,7 @@ type ListImportsRequest struct {
 
 func (x *ListImportsRequest) Reset() {
 	*x = ListImportsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +891,7 @@ func (x *ListImportsRequest) String() string {
 func (*ListImportsRequest) ProtoMessage() {}
 
 func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +904,7 @@ func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsRequest.ProtoReflect.Descriptor instead.
 func (*ListImportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 type ListImportsResponse struct {
@@ -872,7 +917,7 @@ type ListImportsResponse struct {
 
 func (x *ListImportsResponse) Reset() {
 	*x = ListImportsResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +929,7 @@ func (x *ListImportsResponse) String() string {
 func (*ListImportsResponse) ProtoMessage() {}
 
 func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +942,7 @@ func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsResponse.ProtoReflect.Descriptor instead.
 func (*ListImportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListImportsResponse) GetShardCount() uint32 {
@@ -925,7 +970,7 @@ type PendingImport struct {
 
 func (x *PendingImport) Reset() {
 	*x = PendingImport{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +982,7 @@ func (x *PendingImport) String() string {
 func (*PendingImport) ProtoMessage() {}
 
 func (x *PendingImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +995,7 @@ func (x *PendingImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingImport.ProtoReflect.Descriptor instead.
 func (*PendingImport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingImport) GetShard() uint32 {
@@ -988,7 +1033,7 @@ type ImportShardRequest struct {
 
 func (x *ImportShardRequest) Reset() {
 	*x = ImportShardRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1045,7 @@ func (x *ImportShardRequest) String() string {
 func (*ImportShardRequest) ProtoMessage() {}
 
 func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1058,7 @@ func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardRequest.ProtoReflect.Descriptor instead.
 func (*ImportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportShardRequest) GetOffer() *ImportOffer {
@@ -1054,7 +1099,7 @@ type ImportOffer struct {
 
 func (x *ImportOffer) Reset() {
 	*x = ImportOffer{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1111,7 @@ func (x *ImportOffer) String() string {
 func (*ImportOffer) ProtoMessage() {}
 
 func (x *ImportOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1124,7 @@ func (x *ImportOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOffer.ProtoReflect.Descriptor instead.
 func (*ImportOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportOffer) GetShard() uint32 {
@@ -1134,7 +1179,7 @@ type ImportShardResponse struct {
 
 func (x *ImportShardResponse) Reset() {
 	*x = ImportShardResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1191,7 @@ func (x *ImportShardResponse) String() string {
 func (*ImportShardResponse) ProtoMessage() {}
 
 func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1204,7 @@ func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardResponse.ProtoReflect.Descriptor instead.
 func (*ImportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
@@ -1198,7 +1243,7 @@ type MergeRevocationsRequest struct {
 
 func (x *MergeRevocationsRequest) Reset() {
 	*x = MergeRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1255,7 @@ func (x *MergeRevocationsRequest) String() string {
 func (*MergeRevocationsRequest) ProtoMessage() {}
 
 func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1268,7 @@ func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*MergeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeRevocationsRequest) GetShard() uint32 {
@@ -1324,7 +1369,7 @@ type LostRotation struct {
 
 func (x *LostRotation) Reset() {
 	*x = LostRotation{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1381,7 @@ func (x *LostRotation) String() string {
 func (*LostRotation) ProtoMessage() {}
 
 func (x *LostRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1394,7 @@ func (x *LostRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRotation.ProtoReflect.Descriptor instead.
 func (*LostRotation) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostRotation) GetTokenId() string {
@@ -1448,7 +1493,10 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"recipients\x18\x03 \x03(\tR\n" +
 	"recipients\x12\x1a\n" +
 	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\"\x19\n" +
-	"\x17ReplaceTopologyResponse\"/\n" +
+	"\x17ReplaceTopologyResponse\"=\n" +
+	"\x1cReadSharedRevocationsRequest\x12\x1d\n" +
+	"\n" +
+	"after_time\x18\x01 \x01(\x03R\tafterTime\"/\n" +
 	"\x17GetShardRecoveryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb9\x01\n" +
 	"\x16AcceptShardLossRequest\x12\x14\n" +
@@ -1506,12 +1554,13 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"newTokenId\x12)\n" +
 	"\x10created_sequence\x18\x03 \x01(\x04R\x0fcreatedSequence\x12\x1f\n" +
 	"\vcreate_time\x18\x04 \x01(\x03R\n" +
-	"createTime2\xbf\x05\n" +
+	"createTime2\xa3\x06\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
 	"\x0eReadEpochStart\x12&.tessaly.node.v1.ReadEpochStartRequest\x1a'.tessaly.node.v1.ReadEpochStartResponse\x12d\n" +
-	"\x0fReplaceTopology\x12'.tessaly.node.v1.ReplaceTopologyRequest\x1a(.tessaly.node.v1.ReplaceTopologyResponse\x12^\n" +
+	"\x0fReplaceTopology\x12'.tessaly.node.v1.ReplaceTopologyRequest\x1a(.tessaly.node.v1.ReplaceTopologyResponse\x12b\n" +
+	"\x15ReadSharedRevocations\x12-.tessaly.node.v1.ReadSharedRevocationsRequest\x1a\x18.tessaly.logentry.v1.Row0\x01\x12^\n" +
 	"\x10GetShardRecovery\x12(.tessaly.node.v1.GetShardRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12\\\n" +
 	"\x0fAcceptShardLoss\x12'.tessaly.node.v1.AcceptShardLossRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12^\n" +
 	"\x10MergeRevocations\x12(.tessaly.node.v1.MergeRevocationsRequest\x1a .tessaly.logentry.v1.RecoveryRow2\xaf\x02\n" +
@@ -1532,88 +1581,91 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
-	(*InspectGroupsRequest)(nil),    // 0: tessaly.node.v1.InspectGroupsRequest
-	(*InspectGroupsResponse)(nil),   // 1: tessaly.node.v1.InspectGroupsResponse
-	(*WitnessedPosition)(nil),       // 2: tessaly.node.v1.WitnessedPosition
-	(*CompareHistoryRequest)(nil),   // 3: tessaly.node.v1.CompareHistoryRequest
-	(*CompareHistoryResponse)(nil),  // 4: tessaly.node.v1.CompareHistoryResponse
-	(*ReadEpochStartRequest)(nil),   // 5: tessaly.node.v1.ReadEpochStartRequest
-	(*ReadEpochStartResponse)(nil),  // 6: tessaly.node.v1.ReadEpochStartResponse
-	(*InspectedReplica)(nil),        // 7: tessaly.node.v1.InspectedReplica
-	(*ReplaceTopologyRequest)(nil),  // 8: tessaly.node.v1.ReplaceTopologyRequest
-	(*ReplaceTopologyResponse)(nil), // 9: tessaly.node.v1.ReplaceTopologyResponse
-	(*GetShardRecoveryRequest)(nil), // 10: tessaly.node.v1.GetShardRecoveryRequest
-	(*AcceptShardLossRequest)(nil),  // 11: tessaly.node.v1.AcceptShardLossRequest
-	(*ListImportsRequest)(nil),      // 12: tessaly.node.v1.ListImportsRequest
-	(*ListImportsResponse)(nil),     // 13: tessaly.node.v1.ListImportsResponse
-	(*PendingImport)(nil),           // 14: tessaly.node.v1.PendingImport
-	(*ImportShardRequest)(nil),      // 15: tessaly.node.v1.ImportShardRequest
-	(*ImportOffer)(nil),             // 16: tessaly.node.v1.ImportOffer
-	(*ImportShardResponse)(nil),     // 17: tessaly.node.v1.ImportShardResponse
-	(*MergeRevocationsRequest)(nil), // 18: tessaly.node.v1.MergeRevocationsRequest
-	(*LostRotation)(nil),            // 19: tessaly.node.v1.LostRotation
-	nil,                             // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                             // 21: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	nil,                             // 22: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	(*Node)(nil),                    // 23: tessaly.node.v1.Node
-	(*logentry.Position)(nil),       // 24: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),          // 25: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                // 26: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                // 27: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),            // 28: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),    // 29: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),     // 30: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),            // 31: tessaly.node.v1.WitnessLimit
+	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
+	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
+	(*WitnessedPosition)(nil),            // 2: tessaly.node.v1.WitnessedPosition
+	(*CompareHistoryRequest)(nil),        // 3: tessaly.node.v1.CompareHistoryRequest
+	(*CompareHistoryResponse)(nil),       // 4: tessaly.node.v1.CompareHistoryResponse
+	(*ReadEpochStartRequest)(nil),        // 5: tessaly.node.v1.ReadEpochStartRequest
+	(*ReadEpochStartResponse)(nil),       // 6: tessaly.node.v1.ReadEpochStartResponse
+	(*InspectedReplica)(nil),             // 7: tessaly.node.v1.InspectedReplica
+	(*ReplaceTopologyRequest)(nil),       // 8: tessaly.node.v1.ReplaceTopologyRequest
+	(*ReplaceTopologyResponse)(nil),      // 9: tessaly.node.v1.ReplaceTopologyResponse
+	(*ReadSharedRevocationsRequest)(nil), // 10: tessaly.node.v1.ReadSharedRevocationsRequest
+	(*GetShardRecoveryRequest)(nil),      // 11: tessaly.node.v1.GetShardRecoveryRequest
+	(*AcceptShardLossRequest)(nil),       // 12: tessaly.node.v1.AcceptShardLossRequest
+	(*ListImportsRequest)(nil),           // 13: tessaly.node.v1.ListImportsRequest
+	(*ListImportsResponse)(nil),          // 14: tessaly.node.v1.ListImportsResponse
+	(*PendingImport)(nil),                // 15: tessaly.node.v1.PendingImport
+	(*ImportShardRequest)(nil),           // 16: tessaly.node.v1.ImportShardRequest
+	(*ImportOffer)(nil),                  // 17: tessaly.node.v1.ImportOffer
+	(*ImportShardResponse)(nil),          // 18: tessaly.node.v1.ImportShardResponse
+	(*MergeRevocationsRequest)(nil),      // 19: tessaly.node.v1.MergeRevocationsRequest
+	(*LostRotation)(nil),                 // 20: tessaly.node.v1.LostRotation
+	nil,                                  // 21: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                                  // 22: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	nil,                                  // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	(*Node)(nil),                         // 24: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 25: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),               // 26: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 27: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 28: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 29: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 30: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 31: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 32: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	23, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	20, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	24, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	21, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	21, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	24, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	22, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	25, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	24, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	25, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	26, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	22, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	27, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	14, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	16, // 14: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	28, // 15: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	24, // 16: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	24, // 17: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	29, // 18: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	28, // 19: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	30, // 20: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	19, // 21: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
+	25, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	26, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	27, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	23, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	28, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	15, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	17, // 14: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	29, // 15: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	25, // 16: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	25, // 17: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	30, // 18: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	29, // 19: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	31, // 20: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	20, // 21: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
 	7,  // 22: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	31, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	32, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
 	0,  // 24: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
 	3,  // 25: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
 	5,  // 26: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
 	8,  // 27: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 28: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	11, // 29: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	18, // 30: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	12, // 31: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	15, // 32: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	18, // 33: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 34: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 35: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 36: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 37: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	29, // 38: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	29, // 39: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	29, // 40: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // 41: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	17, // 42: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	29, // 43: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
+	10, // 28: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	11, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	12, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	19, // 31: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	16, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	19, // 34: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 35: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 36: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 37: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 38: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	29, // 39: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	30, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	30, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	30, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	14, // 43: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	18, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	30, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	35, // [35:46] is the sub-list for method output_type
+	24, // [24:35] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1626,14 +1678,14 @@ func file_internal_nodepb_recovery_proto_init() {
 	}
 	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_recovery_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_nodepb_recovery_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

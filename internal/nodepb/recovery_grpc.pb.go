@@ -20,13 +20,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RecoveryPeerService_InspectGroups_FullMethodName    = "/tessaly.node.v1.RecoveryPeerService/InspectGroups"
-	RecoveryPeerService_CompareHistory_FullMethodName   = "/tessaly.node.v1.RecoveryPeerService/CompareHistory"
-	RecoveryPeerService_ReadEpochStart_FullMethodName   = "/tessaly.node.v1.RecoveryPeerService/ReadEpochStart"
-	RecoveryPeerService_ReplaceTopology_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/ReplaceTopology"
-	RecoveryPeerService_GetShardRecovery_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/GetShardRecovery"
-	RecoveryPeerService_AcceptShardLoss_FullMethodName  = "/tessaly.node.v1.RecoveryPeerService/AcceptShardLoss"
-	RecoveryPeerService_MergeRevocations_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/MergeRevocations"
+	RecoveryPeerService_InspectGroups_FullMethodName         = "/tessaly.node.v1.RecoveryPeerService/InspectGroups"
+	RecoveryPeerService_CompareHistory_FullMethodName        = "/tessaly.node.v1.RecoveryPeerService/CompareHistory"
+	RecoveryPeerService_ReadEpochStart_FullMethodName        = "/tessaly.node.v1.RecoveryPeerService/ReadEpochStart"
+	RecoveryPeerService_ReplaceTopology_FullMethodName       = "/tessaly.node.v1.RecoveryPeerService/ReplaceTopology"
+	RecoveryPeerService_ReadSharedRevocations_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/ReadSharedRevocations"
+	RecoveryPeerService_GetShardRecovery_FullMethodName      = "/tessaly.node.v1.RecoveryPeerService/GetShardRecovery"
+	RecoveryPeerService_AcceptShardLoss_FullMethodName       = "/tessaly.node.v1.RecoveryPeerService/AcceptShardLoss"
+	RecoveryPeerService_MergeRevocations_FullMethodName      = "/tessaly.node.v1.RecoveryPeerService/MergeRevocations"
 )
 
 // RecoveryPeerServiceClient is the client API for RecoveryPeerService service.
@@ -45,6 +46,9 @@ type RecoveryPeerServiceClient interface {
 	// ReplaceTopology installs a topology that no metadata group has committed. It fails with UNAVAILABLE unless
 	// the called node holds expected_version.
 	ReplaceTopology(ctx context.Context, in *ReplaceTopologyRequest, opts ...grpc.CallOption) (*ReplaceTopologyResponse, error)
+	// ReadSharedRevocations returns the revocations of prefixes and wildcard IDs that the called store's replicas have
+	// applied. A row has no sequence, which MergeRevocations derives from its commit time.
+	ReadSharedRevocations(ctx context.Context, in *ReadSharedRevocationsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[logentry.Row], error)
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(ctx context.Context, in *GetShardRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
@@ -102,6 +106,25 @@ func (c *recoveryPeerServiceClient) ReplaceTopology(ctx context.Context, in *Rep
 	return out, nil
 }
 
+func (c *recoveryPeerServiceClient) ReadSharedRevocations(ctx context.Context, in *ReadSharedRevocationsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[logentry.Row], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &RecoveryPeerService_ServiceDesc.Streams[0], RecoveryPeerService_ReadSharedRevocations_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadSharedRevocationsRequest, logentry.Row]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RecoveryPeerService_ReadSharedRevocationsClient = grpc.ServerStreamingClient[logentry.Row]
+
 func (c *recoveryPeerServiceClient) GetShardRecovery(ctx context.Context, in *GetShardRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(logentry.RecoveryRow)
@@ -148,6 +171,9 @@ type RecoveryPeerServiceServer interface {
 	// ReplaceTopology installs a topology that no metadata group has committed. It fails with UNAVAILABLE unless
 	// the called node holds expected_version.
 	ReplaceTopology(context.Context, *ReplaceTopologyRequest) (*ReplaceTopologyResponse, error)
+	// ReadSharedRevocations returns the revocations of prefixes and wildcard IDs that the called store's replicas have
+	// applied. A row has no sequence, which MergeRevocations derives from its commit time.
+	ReadSharedRevocations(*ReadSharedRevocationsRequest, grpc.ServerStreamingServer[logentry.Row]) error
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(context.Context, *GetShardRecoveryRequest) (*logentry.RecoveryRow, error)
 	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
@@ -176,6 +202,9 @@ func (UnimplementedRecoveryPeerServiceServer) ReadEpochStart(context.Context, *R
 }
 func (UnimplementedRecoveryPeerServiceServer) ReplaceTopology(context.Context, *ReplaceTopologyRequest) (*ReplaceTopologyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceTopology not implemented")
+}
+func (UnimplementedRecoveryPeerServiceServer) ReadSharedRevocations(*ReadSharedRevocationsRequest, grpc.ServerStreamingServer[logentry.Row]) error {
+	return status.Error(codes.Unimplemented, "method ReadSharedRevocations not implemented")
 }
 func (UnimplementedRecoveryPeerServiceServer) GetShardRecovery(context.Context, *GetShardRecoveryRequest) (*logentry.RecoveryRow, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardRecovery not implemented")
@@ -279,6 +308,17 @@ func _RecoveryPeerService_ReplaceTopology_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RecoveryPeerService_ReadSharedRevocations_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadSharedRevocationsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RecoveryPeerServiceServer).ReadSharedRevocations(m, &grpc.GenericServerStream[ReadSharedRevocationsRequest, logentry.Row]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RecoveryPeerService_ReadSharedRevocationsServer = grpc.ServerStreamingServer[logentry.Row]
+
 func _RecoveryPeerService_GetShardRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetShardRecoveryRequest)
 	if err := dec(in); err != nil {
@@ -369,7 +409,13 @@ var RecoveryPeerService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _RecoveryPeerService_MergeRevocations_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadSharedRevocations",
+			Handler:       _RecoveryPeerService_ReadSharedRevocations_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "internal/nodepb/recovery.proto",
 }
 

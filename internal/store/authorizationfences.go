@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -27,6 +28,8 @@ type authorizationFences struct {
 type fencedName struct {
 	name     string
 	isPrefix bool
+	// isForEarlierRequest is set if the requests that add the fence have withdrawn nothing themselves.
+	isForEarlierRequest bool
 }
 
 // authorizationFence refuses a write that has reached the store by receiveTime, which is monotonic, or whose token was checked by
@@ -44,7 +47,10 @@ func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval
 	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
 	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 	for _, account := range request.GetAccounts() {
-		f.putFence(fencedName{name: account}, fence)
+		name, earlierCommitTime := registry.ParseWithdrawal(account)
+		added := fence
+		added.commitHash = cmp.Or(earlierCommitTime, fence.commitHash)
+		f.putFence(fencedName{name: name, isForEarlierRequest: earlierCommitTime != 0}, added)
 	}
 	if prefix := request.GetPrefix(); prefix != "" {
 		f.putFence(fencedName{name: prefix, isPrefix: true}, fence)
@@ -75,7 +81,8 @@ func (f *authorizationFences) isFenced(now time.Duration, principal *nodepb.Prin
 			return true
 		}
 	}
-	return isRefusedBy(fencedName{name: account}) || isRefusedBy(fencedName{name: principal.GetName()})
+	return isRefusedBy(fencedName{name: account}) || isRefusedBy(fencedName{name: account, isForEarlierRequest: true}) ||
+		isRefusedBy(fencedName{name: principal.GetName()})
 }
 
 // isAuthorizationStale reports whether the gateway must check the credential of a write again.

@@ -45,3 +45,12 @@ func TestOnlyAnotherCommitRenewsAFence(t *testing.T) {
 		require.Equal(t, step.isRenewed, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now), "index=%d", index)
 	}
 }
+
+func TestRequestsThatWithdrawNothingShareTheFenceOfAnEarlierOne(t *testing.T) {
+	var fences authorizationFences
+	for index, withdrawn := range []string{"admin 0a", "admin 0a", "admin 0b"} {
+		now := time.Duration(index) * time.Second
+		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{Accounts: []string{withdrawn}, CommitHash: uint64(index + 1)})
+		require.Equal(t, index != 1, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now), "index=%d", index)
+	}
+}

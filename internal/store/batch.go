@@ -47,6 +47,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 		tasks[index] = Task{
 			Priority:           priority,
 			Principal:          request.GetPrincipal().GetName(),
+			TokenGroup:         computeTokenGroup(request.GetPrincipal()),
 			RequestID:          request.GetRequestId(),
 			ObservedCommitTime: request.GetObservedCommitTime(),
 			ByteCount:          byteCount + len(part.GetOperations())*operationOverheadBytes,

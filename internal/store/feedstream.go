@@ -13,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 const (
@@ -91,7 +92,7 @@ func (f *feedStream) sendCommittedEntries() error {
 			err = f.paceCatchUp(f.stream.Context(), entries)
 		}
 		if err == nil {
-			err = f.stream.Send(&nodepb.EntryBatch{Entries: entries})
+			err = transport.SendEntries(f.stream, entries)
 		}
 		if err != nil {
 			return err

@@ -2,12 +2,16 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
@@ -67,11 +71,28 @@ type historyUsage struct {
 	isFillingVault bool
 }
 
+// computeTokenGroup returns logentry.Entry.TokenGroup. It is zero for a certificate, and if an earlier release's gateway omits the account.
+func computeTokenGroup(principal *nodepb.Principal) uint64 {
+	if principal.GetAccount() == "" {
+		return 0
+	}
+	digest := sha256.Sum256([]byte(principal.GetAccount() + "\x00" + strings.Join(principal.GetScopes(), "\x00")))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// formatChargedPrincipal returns one name for all tokens of a group, so that a renewed token gets no new allowance.
+func formatChargedPrincipal(principal string, tokenGroup uint64) string {
+	if tokenGroup == 0 {
+		return principal
+	}
+	return "token:" + strconv.FormatUint(tokenGroup, 16)
+}
+
 // recordEntries charges committed entries to their principals, and returns their size.
 func (q *historyQuota) recordEntries(entries []*logentry.Entry) (totalBytes int64) {
 	for _, entry := range entries {
 		byteCount := int64(entry.SizeVT())
-		q.addBytes(entry.GetPrincipal(), byteCount)
+		q.addBytes(formatChargedPrincipal(entry.GetPrincipal(), entry.GetTokenGroup()), byteCount)
 		totalBytes += byteCount
 	}
 	return totalBytes

@@ -309,6 +309,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		CommitTime:   environment.CommitTime,
 		PreviousHash: proposal.position.GetHash(),
 		Principal:    task.Principal,
+		TokenGroup:   task.TokenGroup,
 		RequestId:    task.RequestID,
 		Mutations:    outcome.Mutations,
 		Operations:   outcome.Operations,

@@ -92,3 +92,22 @@ func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*lo
 	})
 	return tombstones, err
 }
+
+// ScanSharedRevocations is registry.ScanSharedRevocations for every shard. An applied row has committed, so the replica need not be able to serve.
+func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visit func(*logentry.Row) error) error {
+	if err := s.openViews.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.openViews.Release(1)
+	for shard := range s.options.Topology.Get().GetShardCount() {
+		view, err := s.db.NewView(shard)
+		if err == nil {
+			err = registry.ScanSharedRevocations(view, afterTime, visit)
+			view.Close()
+		}
+		if err != nil {
+			return convertReadError(err)
+		}
+	}
+	return nil
+}

@@ -76,6 +76,37 @@ type retention struct {
 	bulkSequence atomic.Uint64
 	// committedBytes is the size of the entries that have committed since the replica was opened.
 	committedBytes atomic.Int64
+	// replayBound caches the result of findReplayBound.
+	replayBound atomic.Pointer[replayBound]
+}
+
+// replayBound is the highest sequence that a replay of the log through commitIndex can add.
+type replayBound struct{ commitIndex, sequence uint64 }
+
+// findReplayBound returns the highest sequence in the log after appliedIndex and through commitIndex, or the maximum if that is unreadable.
+func (r *replica) findReplayBound(appliedIndex, commitIndex uint64) uint64 {
+	if cached := r.retention.replayBound.Load(); cached != nil && cached.commitIndex == commitIndex {
+		return cached.sequence
+	}
+	bound := &replayBound{commitIndex: commitIndex}
+	for index := appliedIndex + 1; index <= commitIndex; {
+		raftEntries, err := r.raft.ReadRetiredEntries(max(index, r.raft.FirstIndex()), commitIndex+1, logReadBytes)
+		if err != nil || len(raftEntries) == 0 {
+			return math.MaxUint64
+		}
+		for _, raftEntry := range raftEntries {
+			if index = raftEntry.Index + 1; len(raftEntry.Data) == 0 {
+				continue
+			}
+			proposal, err := decodeProposal(raftEntry.Data)
+			if err != nil {
+				return math.MaxUint64
+			}
+			bound.sequence = max(bound.sequence, proposal.GetFirstSequence()+uint64(len(proposal.GetEntries()))-1)
+		}
+	}
+	r.retention.replayBound.Store(bound)
+	return bound.sequence
 }
 
 // HasUnarchivedLog reports whether the shard's replica keeps entries for the vault that are within the
@@ -95,7 +126,12 @@ func (s *Store) HasUnarchivedLog(shard uint32) bool {
 	}
 	committed := found.committed.Load()
 	// After a restart, the log has committed entries beyond the state until they are applied again, which needs a verification.
-	isReplaying := committed.GetIndex() < found.raft.FindCommitIndex()
+	commitIndex := found.raft.FindCommitIndex()
+	isReplaying := committed.GetIndex() < commitIndex
+	// A replica whose former voters have all been removed is never verified.
+	if isReplaying && !found.raft.IsVerified() && archived >= committed.GetPosition().GetSequence() {
+		isReplaying = archived < found.findReplayBound(committed.GetIndex(), commitIndex)
+	}
 	firstIndex := max(found.getFirstIndex(), found.raft.FindRetentionIndex(s.getLogBudget())+1)
 	return isReplaying || firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 // A recovery removes the replicas of the stores outside the new placement. Their saved entries stay until the vault has them.
@@ -46,7 +47,7 @@ func (s *Store) sendSavedEntries(request *nodepb.PullEntriesRequest, stream node
 		} else if len(entries) == 0 {
 			return status.Errorf(codes.OutOfRange, "shard=%d sequence=%d: %v", shard, sequence, errTruncated)
 		}
-		if err := stream.Send(&nodepb.EntryBatch{Entries: entries}); err != nil {
+		if err := transport.SendEntries(stream, entries); err != nil {
 			return err
 		}
 		sequence += uint64(len(entries))

@@ -63,6 +63,9 @@ func (n *testNode) findRunStart(requiredSequence uint64) uint64 {
 	stream, err := n.feed.PullEntries(newContext(t), &nodepb.PullEntriesRequest{FirstSequence: 1, RequiredSequence: requiredSequence})
 	require.NoError(t, err)
 	batch, err := stream.Recv()
+	if batch.GetNextBatchSize() > 0 {
+		batch, err = stream.Recv()
+	}
 	require.NoError(t, err)
 	entry, err := logentry.Decode(batch.GetEntries()[0])
 	require.NoError(t, err)

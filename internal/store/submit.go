@@ -20,9 +20,10 @@ const maxQueueWait = registry.MaxWriteDelay
 // Task is one entry for a shard's leader to evaluate and commit.
 type Task struct {
 	Priority Priority
-	// Principal and RequestID are recorded in the entry.
-	Principal string
-	RequestID string
+	// Principal, TokenGroup and RequestID are recorded in the entry.
+	Principal  string
+	TokenGroup uint64
+	RequestID  string
 	// ObservedCommitTime is a commit time that the entry's should exceed, in Unix nanoseconds.
 	ObservedCommitTime int64
 	// ByteCount is the memory that the task retains, for admission.

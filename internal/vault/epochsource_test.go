@@ -8,13 +8,13 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
 // No store may fill an epoch boundary, so the entries before the epoch's source must be a gap of their own.
 func TestEntriesBeforeAnEpochAreAGapAlthoughNoStoreHasTheLastOne(t *testing.T) {
 	h := prepareHarness(t, testShardCount, "a1")
+	h.addStore("c")
 	h.write(10)
 	h.start("a1")
 	h.waitUntilArchived("a1")
@@ -22,21 +22,28 @@ func TestEntriesBeforeAnEpochAreAGapAlthoughNoStoreHasTheLastOne(t *testing.T) {
 	h.write(10)
 	source := new(logentry.HistoryEnd)
 	h.cluster.UseLog(0, func(log *historytest.Log) { source.Position = log.GetHead() })
-	value, err := (&logentry.RecoveryRow{Epoch: 7, StartSequence: 21, SourceEnd: source}).MarshalVT()
+	value, err := (&logentry.RecoveryRow{Epoch: 7, StartSequence: source.GetPosition().GetSequence() + 1, SourceEnd: source}).MarshalVT()
 	require.NoError(t, err)
 	h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
-	h.cluster.Truncate(0)
+	h.cluster.TruncateStore("a", 0)
+	h.cluster.TruncateStore("b", 0)
+	h.cluster.SetCut(func(store, _ string) bool { return store == "c" })
 	h.start("a1")
 	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
 	_, err = h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
 	require.NoError(t, err)
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
-		assert.EqualValues(t, 2, status.GetShards()[0].GetEpoch())
+		if gaps := status.GetGaps(); assert.NotEmpty(t, gaps) {
+			assert.Equal(t, entriesMissing, gaps[0].GetReason())
+			assert.Equal(t, source.GetPosition().GetSequence(), gaps[0].GetLastSequence())
+			assert.False(t, gaps[0].GetPermanent())
+		}
 	})
 
-	status, err := h.getClient("a1").GetStatus(t.Context(), new(vaultv1.GetStatusRequest))
-	require.NoError(t, err)
-	gaps := status.GetGaps()
-	require.NotEmpty(t, gaps)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, entriesMissing, gaps[0].GetReason()) })
+	h.cluster.SetCut(nil)
+	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		for _, gap := range status.GetGaps() {
+			assert.False(t, gap.GetShard() == 0 && gap.GetFirstSequence() <= source.GetPosition().GetSequence(), "gap=%v", gap)
+		}
+	})
 }

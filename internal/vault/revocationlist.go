@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -76,7 +77,7 @@ type revocationLister struct {
 	request *vaultv1.ListRevocationsRequest
 	// archivedSequence is the head from before any row was read.
 	archivedSequence uint64
-	// byKey has every version of every revocation of a name or prefix.
+	// byKey has the result of readRevocations for every revocation of a name or prefix.
 	byKey map[string][]revocationVersion
 	// ranges holds the names that the listed ones among them cover.
 	ranges []registry.NameRange
@@ -144,15 +145,11 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			key := string(row.Versions[0].Key)
-			for _, version := range row.Versions {
-				var value logentry.RevocationRow
-				if err := value.UnmarshalVT(version.Value); err != nil {
-					return fmt.Errorf("decode revocation: key=%x: %w", key, err)
-				}
-				l.byKey[key] = append(l.byKey[key], revocationVersion{version, value.GetSequence()})
+			key := string(row.Key)
+			if l.byKey[key], err = l.readRevocations(row.Versions); err != nil {
+				return err
 			}
-			if !slices.ContainsFunc(row.Versions, l.isSuspect) {
+			if !slices.ContainsFunc(l.byKey[key], func(revocation revocationVersion) bool { return l.isSuspect(revocation.Version) }) {
 				continue
 			}
 			names := registry.PrefixRange(key[1:])
@@ -164,6 +161,26 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 	}
 	slices.SortFunc(l.ranges, func(a, b registry.NameRange) int { return cmp.Compare(a.Start, b.Start) })
 	return nil
+}
+
+// readRevocations returns the listed versions in their order, and then the one of the others that covers most.
+func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, error]) (revocations []revocationVersion, err error) {
+	var other []revocationVersion
+	for version, err := range versions {
+		if err != nil {
+			return nil, err
+		}
+		var value logentry.RevocationRow
+		if err := value.UnmarshalVT(version.Value); err != nil {
+			return nil, fmt.Errorf("decode revocation: key=%x: %w", version.Key, err)
+		}
+		if revocation := (revocationVersion{version, value.GetSequence()}); l.isSuspect(version) {
+			revocations = append(revocations, revocation)
+		} else if len(other) == 0 || revocation.coveredSequence > other[0].coveredSequence {
+			other = append(other[:0], revocation)
+		}
+	}
+	return append(revocations, other...), nil
 }
 
 // finishRow ends the page after a row, if it is full.
@@ -179,10 +196,8 @@ func (l *revocationLister) finishRow(phase byte, position []byte) error {
 func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
 	for _, names := range l.ranges {
 		for row, err := range l.shard.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
-			if err == nil && logentry.KindOf(row.Versions[0].Key) == logentry.KindAccount {
-				err = l.addAccount(ctx, row.Versions)
-			} else if err == nil {
-				err = l.addToken(ctx, row.Versions, phaseNames)
+			if err == nil {
+				err = l.addCoveredRecord(ctx, row.Key)
 			}
 			if after = row.Position; err == nil {
 				err = l.finishRow(phaseNames, after)
@@ -195,16 +210,42 @@ func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
 	return nil
 }
 
+func (l *revocationLister) addCoveredRecord(ctx context.Context, key []byte) error {
+	if logentry.KindOf(key) == logentry.KindAccount {
+		parsed, err := logentry.ParseKey(key)
+		if err != nil {
+			return err
+		}
+		return l.addAccount(ctx, string(parsed.Name))
+	}
+	newest, err := l.shard.FindNewestValue(ctx, key)
+	if newest == nil {
+		return err
+	}
+	return l.addToken(ctx, newest, phaseNames)
+}
+
 func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
 	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenRevocation, after) {
-		if index := slices.IndexFunc(row.Versions, l.isSuspect); err == nil && index >= 0 {
-			err = l.addRevokedID(ctx, row.Versions[index])
+		if err == nil {
+			err = l.addNewestListedID(ctx, row)
 		}
 		if err == nil {
 			err = l.finishRow(phaseIDs, row.Position)
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func (l *revocationLister) addNewestListedID(ctx context.Context, row history.RowHistory) error {
+	for revocation, err := range row.Versions {
+		if err != nil {
+			return err
+		} else if l.isSuspect(revocation) {
+			return l.addRevokedID(ctx, revocation)
 		}
 	}
 	return nil
@@ -221,17 +262,18 @@ func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history
 	}
 	record := &vaultv1.RevokedRecord{Account: marker.GetAccount(), AccountUid: marker.GetAccountUid(), TokenId: key.TokenID.String(), SkipReason: skipNeverIssued}
 	if marker.GetAccount() != "" {
-		versions, err := l.readHistory(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
+		newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
 		if err != nil {
 			return err
-		} else if findValue(versions) != nil {
-			return l.addToken(ctx, versions, phaseIDs)
+		} else if newest != nil {
+			return l.addToken(ctx, newest, phaseIDs)
 		}
 		record.SkipReason = skipDeleted
 	}
-	return l.addRecord(ctx, record, revocation, nil, nil)
+	return l.addRecord(ctx, record, revocation, nil)
 }
 
+// readHistory is for the revocations of one ID, which have few versions.
 func (l *revocationLister) readHistory(ctx context.Context, key []byte) (versions []*history.Version, err error) {
 	for version, err := range l.shard.ScanKeyHistory(ctx, key) {
 		if err != nil {
@@ -240,14 +282,6 @@ func (l *revocationLister) readHistory(ctx context.Context, key []byte) (version
 		versions = append(versions, version)
 	}
 	return versions, nil
-}
-
-// findValue returns the newest version that is not a deletion, or nil.
-func findValue(versions []*history.Version) *history.Version {
-	if index := slices.IndexFunc(versions, func(version *history.Version) bool { return !version.Deleted }); index >= 0 {
-		return versions[index]
-	}
-	return nil
 }
 
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
@@ -277,21 +311,26 @@ func (l *revocationLister) selectRevocation(revocations []*history.Version) (fir
 }
 
 // addAccount lists the account that the name had at its last listed revocation, if any.
-func (l *revocationLister) addAccount(ctx context.Context, versions []*history.Version) error {
-	name := string(versions[0].Name)
+func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 	revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
 	index := slices.IndexFunc(revocations, func(revocation revocationVersion) bool { return l.isSuspect(revocation.Version) })
 	if index < 0 {
 		return nil
 	}
 	revocation := revocations[index].Version
-	account, err := l.findRevokedAccount(ctx, versions, revocation)
-	if account == nil {
+	accounts, err := l.replayAccounts(ctx, name)
+	account := selectRevokedAccount(accounts, revocation)
+	if account == nil || err != nil {
 		return err
 	}
-	row, record := account.row, &vaultv1.RevokedRecord{Account: name, SkipReason: account.skipReason}
+	fields, err := account.replayFields(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)),
+		l.shard.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.isSuspect)
+	if err != nil {
+		return err
+	}
+	row, record := fields.row, &vaultv1.RevokedRecord{Account: name, SkipReason: account.skipReason}
 	if account.isStored {
-		record.Revision = account.lastRow.GetRevision()
+		record.Revision = fields.lastRow.GetRevision()
 	}
 	if slices.ContainsFunc(revocations, func(other revocationVersion) bool {
 		return !l.isSuspect(other.Version) && row.GetCreatedSequence() <= other.coveredSequence
@@ -299,23 +338,23 @@ func (l *revocationLister) addAccount(ctx context.Context, versions []*history.V
 		record.SkipReason = skipRevokedByOthers
 	}
 	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), convertTime(row.GetCreateTime())
-	return l.addRecord(ctx, record, revocation, &account.trustedRecord, logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()))
+	return l.addRecord(ctx, record, revocation, fields.document)
 }
 
 // replayAccounts does not count it as a deletion that a reissue, which may be incomplete, has replaced a revoked account.
-func (l *revocationLister) replayAccounts(ctx context.Context, versions []*history.Version) ([]*trustedAccount, error) {
-	accounts, err := replayAccounts(versions, l.isSuspect)
+func (l *revocationLister) replayAccounts(ctx context.Context, name string) ([]*trustedAccount, error) {
+	accounts, err := replayAccounts(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.isSuspect)
 	for _, account := range accounts {
 		if account.successor == nil || account.isStored {
 			continue
 		}
-		revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, string(versions[0].Name)))]
+		revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
 		if !slices.ContainsFunc(revocations, func(revocation revocationVersion) bool {
-			return l.isSuspect(revocation.Version) && account.sequences[0] <= revocation.Sequence && revocation.Sequence < account.successor.sequences[0]
+			return l.isSuspect(revocation.Version) && account.firstSequence <= revocation.Sequence && revocation.Sequence < account.successor.firstSequence
 		}) {
 			continue
 		}
-		if isReissue, err := l.isReissue(ctx, account.successor.sequences[0]); err != nil {
+		if isReissue, err := l.isReissue(ctx, account.successor.firstSequence); err != nil {
 			return nil, err
 		} else if isReissue {
 			account.skipReason = account.successor.skipReason
@@ -336,28 +375,9 @@ func (l *revocationLister) isReissue(ctx context.Context, sequence uint64) (bool
 	return strings.HasSuffix(entry.GetRequestId(), requestid.ReissueSuffix), err
 }
 
-// findRevokedAccount returns the result of selectRevokedAccount, with its trusted fields.
-func (l *revocationLister) findRevokedAccount(ctx context.Context, versions []*history.Version, revocation *history.Version) (*trustedAccount, error) {
-	accounts, err := l.replayAccounts(ctx, versions)
-	account := selectRevokedAccount(accounts, revocation)
-	if account == nil {
-		return nil, err
-	}
-	documents, err := l.readHistory(ctx, logentry.OwnerKey(logentry.KindAccountDocument, string(versions[0].Name), account.row.GetUid()))
-	if err != nil {
-		return nil, err
-	}
-	account.applyUpdates(documents)
-	return account, nil
-}
-
 // addToken lists a token in the first phase of which a listed revocation covers it.
-func (l *revocationLister) addToken(ctx context.Context, versions []*history.Version, phase byte) error {
-	// Only the document differs between the versions of a token.
-	newest := findValue(versions)
-	if newest == nil {
-		return nil
-	}
+// Only the document differs between its versions.
+func (l *revocationLister) addToken(ctx context.Context, newest *history.Version, phase byte) error {
 	var row logentry.TokenRow
 	key, err := logentry.ParseKey(newest.Key)
 	if err = cmp.Or(err, row.UnmarshalVT(newest.Value)); err != nil {
@@ -384,9 +404,10 @@ func (l *revocationLister) addToken(ctx context.Context, versions []*history.Ver
 		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
 		CreateTime: convertTime(row.GetCreateTime()), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
 	}
-	var trusted trustedRecord
-	for _, version := range slices.Backward(versions) {
-		trusted.applyVersion(version, !version.Deleted, l.isSuspect(version))
+	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
+		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.isSuspect)
+	if err != nil {
+		return err
 	}
 	if trusted.isStored {
 		record.Revision = row.GetRevision()
@@ -402,39 +423,34 @@ func (l *revocationLister) addToken(ctx context.Context, versions []*history.Ver
 	default:
 		record.SkipReason = cmp.Or(trusted.skipReason, accountSkipReason)
 	}
-	return l.addRecord(ctx, record, revocation, &trusted, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
+	return l.addRecord(ctx, record, revocation, trusted.document)
 }
 
 // findAccountSkipReason returns the skipReason of a token's account. Consecutive tokens of one name share a replay.
 func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey logentry.Key) (string, error) {
 	if name := string(tokenKey.Name); name != l.replayedName {
-		versions, err := l.readHistory(ctx, logentry.NameKey(logentry.KindAccount, name))
-		if err == nil {
-			l.replayedName = name
-			l.replayedAccounts, err = l.replayAccounts(ctx, versions)
-		}
+		accounts, err := l.replayAccounts(ctx, name)
 		if err != nil {
 			return "", err
 		}
+		l.replayedName, l.replayedAccounts = name, accounts
 	}
 	for _, account := range l.replayedAccounts {
-		if account.row.GetUid() == tokenKey.UID {
+		if account.uid == tokenKey.UID {
 			return account.skipReason, nil
 		}
 	}
 	return skipDeleted, nil
 }
 
-// addRecord completes a record with the document of trusted, unless that is nil.
-func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation *history.Version, trusted *trustedRecord, documentKey []byte) error {
+// addRecord completes a record with document, which may be nil.
+func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, document *history.Version) error {
 	record.RevokeTime, record.Operation = convertTime(revocation.CommitTime), formatOperation(revocation.Operation)
 	record.ArchivedSequence = l.archivedSequence
-	if trusted != nil {
-		documents, err := l.readHistory(ctx, documentKey)
-		if document := trusted.findDocument(documents); document != nil && !document.Deleted {
-			if err = l.shard.LoadValues(ctx, []*history.Version{document}); err == nil {
-				record.Document, err = registry.DecompressDocument(document.Value)
-			}
+	if document != nil && !document.Deleted {
+		err := l.shard.LoadValues(ctx, []*history.Version{document})
+		if err == nil {
+			record.Document, err = registry.DecompressDocument(document.Value)
 		}
 		if err != nil {
 			return fmt.Errorf("read document: account=%q token_id=%s: %w", record.GetAccount(), record.GetTokenId(), err)

@@ -19,7 +19,7 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
 		var key logentry.Key
 		if err == nil {
-			key, err = logentry.ParseKey(row.Versions[0].Key)
+			key, err = logentry.ParseKey(row.Key)
 		}
 		if err == nil && wildcards[key.TokenID.Digest()] != nil {
 			err = l.addTokenOfWildcard(ctx, key.TokenID)
@@ -39,11 +39,11 @@ func (l *revocationLister) addTokenOfWildcard(ctx context.Context, id token.ID) 
 	if err != nil || marker.GetAccount() == "" {
 		return err
 	}
-	versions, err := l.readHistory(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
-	if err != nil {
+	newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
+	if newest == nil {
 		return err
 	}
-	return l.addToken(ctx, versions, phaseWildcards)
+	return l.addToken(ctx, newest, phaseWildcards)
 }
 
 // listCoveringWildcards returns the revocations of a wildcard ID that cover the token with a key and a row.

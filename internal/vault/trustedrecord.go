@@ -1,7 +1,9 @@
 package vault
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,12 +12,17 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
+// versionScan yields the versions of one row, oldest first. A row can have more than fit in memory.
+type versionScan = iter.Seq2[*history.Version, error]
+
 // trustedRecord is an account or a token with every archived write, except those of a suspect principal.
 type trustedRecord struct {
 	// skipReason is skipCreatedInInterval, skipDeleted or empty.
 	skipReason string
-	// sequences holds the first write and every later one that is not suspect, in ascending order.
-	sequences []uint64
+	// firstSequence is that of the first write, or zero before it.
+	firstSequence uint64
+	// document is the newest version that a trusted write stored, or nil. Only applyWithDocument sets it.
+	document *history.Version
 	// isStored reports whether the record exists with the suspect writes too.
 	isStored bool
 }
@@ -25,16 +32,16 @@ type trustedRecord struct {
 func (r *trustedRecord) applyVersion(version *history.Version, isStored, isSuspect bool) bool {
 	wasStored := r.isStored
 	switch r.isStored = isStored; {
-	case len(r.sequences) == 0:
+	case r.firstSequence == 0:
 		if isStored {
-			r.sequences = append(r.sequences, version.Sequence)
+			r.firstSequence = version.Sequence
 		}
 		if isStored && isSuspect {
 			r.skipReason = skipCreatedInInterval
 		}
 	case isSuspect || r.skipReason == skipCreatedInInterval:
 	case isStored:
-		r.skipReason, r.sequences = "", append(r.sequences, version.Sequence)
+		r.skipReason = ""
 		return true
 	// The sweep only follows a token's expiry or its account's deletion, which are judged by themselves.
 	case wasStored && version.Operation != logentry.OperationType_OPERATION_TYPE_SWEEP:
@@ -43,49 +50,109 @@ func (r *trustedRecord) applyVersion(version *history.Version, isStored, isSuspe
 	return false
 }
 
-// findDocument returns the newest of a document's versions that a trusted write stored, or nil.
-func (r *trustedRecord) findDocument(versions []*history.Version) *history.Version {
-	for index, version := range versions {
-		_, isTrusted := slices.BinarySearch(r.sequences, version.Sequence)
-		isRepeated := version.FromImage && index+1 < len(versions) && version.GetDigest() == versions[index+1].GetDigest()
-		if version.Sequence <= r.sequences[0] || isTrusted && !isRepeated {
-			return version
-		}
+// documentCursor reads the versions of a document in step with those of its record. The caller must call stop.
+type documentCursor struct {
+	pull          func() (*history.Version, error, bool)
+	stop          func()
+	current, next *history.Version
+	isStarted     bool
+	err           error
+}
+
+func newDocumentCursor(versions versionScan) *documentCursor {
+	c := new(documentCursor)
+	c.pull, c.stop = iter.Pull2(versions)
+	return c
+}
+
+// advanceTo returns the newest version at or before sequence, or nil. The scan starts with the first call, so
+// it includes every entry that the record's scan does.
+func (c *documentCursor) advanceTo(sequence uint64) *history.Version {
+	for !c.isStarted || c.next != nil && c.next.Sequence <= sequence {
+		c.current, c.isStarted = c.next, true
+		c.next, c.err, _ = c.pull()
 	}
-	return nil
+	return c.current
+}
+
+// applyWithDocument is applyVersion that also updates document, and reports whether the write stored one.
+func (r *trustedRecord) applyWithDocument(version *history.Version, isStored, isSuspect bool, documents *documentCursor) (isTrusted, hasDocument bool) {
+	document := documents.advanceTo(version.Sequence)
+	isTrusted, hasDocument = r.applyVersion(version, isStored, isSuspect), document != nil && document.Sequence == version.Sequence
+	if isTrusted && hasDocument || version.Sequence == r.firstSequence {
+		r.document = document
+	}
+	return isTrusted, hasDocument
+}
+
+// replayToken applies a token's versions.
+func replayToken(versions, documentVersions versionScan, isSuspect func(*history.Version) bool) (*trustedRecord, error) {
+	record, documents := new(trustedRecord), newDocumentCursor(documentVersions)
+	defer documents.stop()
+	for version, err := range versions {
+		if err != nil {
+			return nil, err
+		}
+		record.applyWithDocument(version, !version.Deleted, isSuspect(version), documents)
+	}
+	return record, documents.err
 }
 
 // trustedAccount is one UID of a name.
 type trustedAccount struct {
 	trustedRecord
-	// row is the first version until applyUpdates has run, and lastRow the newest.
-	row, lastRow *logentry.AccountRow
+	uid uint64
+	// lastSequence is that of the newest version that holds this account.
+	lastSequence uint64
 	// successor is the account that a trusted write created together with its deletion of this one, or nil.
 	successor *trustedAccount
-	updates   []accountUpdate
 }
 
-// accountUpdate is a trusted write, with the row before and after it.
-type accountUpdate struct {
-	version       *history.Version
-	before, after *logentry.AccountRow
+// trustedFields is the content of a trustedAccount.
+type trustedFields struct {
+	trustedRecord
+	// row has the trusted scopes and disabled flag, and lastRow is the newest version.
+	row, lastRow *logentry.AccountRow
 }
 
-// applyUpdates gives row its trusted scopes and disabled flag. documents holds the versions of the account's document.
-func (a *trustedAccount) applyUpdates(documents []*history.Version) {
-	hasDocument := map[uint64]bool{}
-	for _, document := range documents {
-		hasDocument[document.Sequence] = true
+// replayFields reads the versions of the account's name again, through lastSequence.
+func (a *trustedAccount) replayFields(versions, documentVersions versionScan, isSuspect func(*history.Version) bool) (*trustedFields, error) {
+	fields, documents := new(trustedFields), newDocumentCursor(documentVersions)
+	defer documents.stop()
+	err := visitAccountRows(versions, func(version *history.Version, row *logentry.AccountRow) {
+		if version.Sequence > a.lastSequence {
+			return
+		}
+		isStored := !version.Deleted && row.GetUid() == a.uid
+		if isTrusted, hasDocument := fields.applyWithDocument(version, isStored, isSuspect(version), documents); isTrusted {
+			fields.applyFields(fields.lastRow, row, version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT && !hasDocument)
+		} else if isStored && fields.row == nil {
+			fields.row = proto.CloneOf(row)
+		}
+		if isStored {
+			fields.lastRow = row
+		}
+	})
+	return fields, cmp.Or(err, documents.err)
+}
+
+func visitAccountRows(versions versionScan, visit func(*history.Version, *logentry.AccountRow)) error {
+	for version, err := range versions {
+		if err != nil {
+			return err
+		}
+		row := new(logentry.AccountRow)
+		if err := row.UnmarshalVT(version.Value); err != nil {
+			return fmt.Errorf("decode account=%q: %w", version.Name, err)
+		}
+		visit(version, row)
 	}
-	for _, update := range a.updates {
-		setsAccess := update.version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT && !hasDocument[update.version.Sequence]
-		a.applyFields(update.before, update.after, setsAccess)
-	}
+	return nil
 }
 
 // applyFields takes from a trusted write only what it changed, because its row also repeats the suspect's earlier changes.
 // A field that the write may have set to its previous value counts as far as it withdraws access.
-func (a *trustedAccount) applyFields(before, after *logentry.AccountRow, setsAccess bool) {
+func (a *trustedFields) applyFields(before, after *logentry.AccountRow, setsAccess bool) {
 	hasNewScopes, hasNewFlag := !slices.Equal(after.GetScopes(), before.GetScopes()), after.GetDisabled() != before.GetDisabled()
 	isRedundant := setsAccess && !hasNewScopes && !hasNewFlag
 	if hasNewScopes || isRedundant {
@@ -98,35 +165,28 @@ func (a *trustedAccount) applyFields(before, after *logentry.AccountRow, setsAcc
 	}
 }
 
-// replayAccounts returns the accounts that a name has had, oldest first. versions are newest first.
-func replayAccounts(versions []*history.Version, isSuspect func(*history.Version) bool) ([]*trustedAccount, error) {
-	var accounts []*trustedAccount
+// replayAccounts returns the accounts that a name has had, oldest first.
+func replayAccounts(versions versionScan, isSuspect func(*history.Version) bool) (accounts []*trustedAccount, err error) {
 	var current *trustedAccount
 	byUID := map[uint64]*trustedAccount{}
-	for _, version := range slices.Backward(versions) {
-		row := new(logentry.AccountRow)
-		if err := row.UnmarshalVT(version.Value); err != nil {
-			return nil, fmt.Errorf("decode account=%q: %w", version.Name, err)
-		}
-		previous, isReplaced := current, current != nil && current.isStored && row.GetUid() != current.row.GetUid()
-		if current != nil && (version.Deleted || row.GetUid() != current.row.GetUid()) {
+	err = visitAccountRows(versions, func(version *history.Version, row *logentry.AccountRow) {
+		previous, isReplaced := current, current != nil && current.isStored && row.GetUid() != current.uid
+		if current != nil && (version.Deleted || row.GetUid() != current.uid) {
 			current.applyVersion(version, false, isSuspect(version))
 		}
 		if version.Deleted {
-			continue
+			return
 		}
 		if current = byUID[row.GetUid()]; current == nil {
-			current = &trustedAccount{row: proto.CloneOf(row)}
+			current = &trustedAccount{uid: row.GetUid()}
 			accounts, byUID[row.GetUid()] = append(accounts, current), current
 		}
-		if current.applyVersion(version, true, isSuspect(version)) {
-			current.updates = append(current.updates, accountUpdate{version, current.lastRow, row})
-		}
-		if current.lastRow = row; isReplaced && previous.skipReason == skipDeleted {
+		current.applyVersion(version, true, isSuspect(version))
+		if current.lastSequence = version.Sequence; isReplaced && previous.skipReason == skipDeleted {
 			previous.successor = current
 		}
-	}
-	return accounts, nil
+	})
+	return accounts, err
 }
 
 // selectRevokedAccount returns the last account from before a revocation, or nil. One that only the suspect has deleted precedes
@@ -134,7 +194,7 @@ func replayAccounts(versions []*history.Version, isSuspect func(*history.Version
 func selectRevokedAccount(accounts []*trustedAccount, revocation *history.Version) (selected *trustedAccount) {
 	for _, account := range accounts {
 		isSelectedLive := selected != nil && selected.isStored && selected.skipReason == ""
-		if account.sequences[0] <= revocation.Sequence && !isSelectedLive &&
+		if account.firstSequence <= revocation.Sequence && !isSelectedLive &&
 			(selected == nil || selected.skipReason != "" || account.skipReason != skipCreatedInInterval) {
 			selected = account
 		}

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -27,7 +28,7 @@ func startPacer(ctx context.Context) (pacer *Pacer, polls chan struct{}) {
 func startCheck(pacer *Pacer, work time.Duration) <-chan struct{} {
 	admitted := make(chan struct{}, 1)
 	go func() {
-		pacer.Wait(work)
+		pacer.Wait(Flow{}, work)
 		admitted <- struct{}{}
 	}()
 	synctest.Wait()
@@ -91,7 +92,7 @@ func TestPacerAdmitsEveryCheckOfAFlood(t *testing.T) {
 	for range 100 {
 		callers.Go(func() {
 			for range 20 {
-				pacer.Wait(roundWork / 10)
+				pacer.Wait(Flow{}, roundWork/10)
 			}
 		})
 	}
@@ -99,4 +100,43 @@ func TestPacerAdmitsEveryCheckOfAFlood(t *testing.T) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	require.Equal(t, 200*roundWork, pacer.sampledWork)
+}
+
+func TestPacingStartsWhenChecksQueueForALock(t *testing.T) {
+	pacer := NewPacer()
+	pacer.setRunning(true)
+	var mutex sync.Mutex
+	var callers sync.WaitGroup
+	mutex.Lock()
+	for range pacedLockWaiterCount {
+		callers.Go(func() {
+			pacer.Locks.Lock(&mutex)
+			mutex.Unlock()
+		})
+	}
+	require.Eventually(t, func() bool {
+		pacer.ObserveDelay(0)
+		return pacer.IsPacing()
+	}, time.Minute, time.Millisecond)
+	mutex.Unlock()
+	callers.Wait()
+	pacer.ObserveDelay(0)
+	require.False(t, pacer.IsPacing())
+}
+
+func TestPacerServesMoreFlowsThanFitARoundAndForgetsThem(t *testing.T) {
+	pacer := NewPacer()
+	pacer.setRunning(true)
+	var checks []<-chan struct{}
+	for index := range 100 * runtime.GOMAXPROCS(0) {
+		checks = append(checks, pacer.admitOrEnqueue(Flow{Principal: strconv.Itoa(index / 2)}, roundWork))
+	}
+	for hasWaiters := true; hasWaiters; {
+		hasWaiters = pacer.startRound()
+	}
+	for _, admitted := range checks {
+		<-admitted
+	}
+	pacer.startRound()
+	require.Empty(t, pacer.queues)
 }

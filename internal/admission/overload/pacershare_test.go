@@ -8,10 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // A connection has one message at a time in the pacer, whatever its size.
@@ -24,20 +21,22 @@ func TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway(t *testing.
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() { pacer.runRounds(ctx, func() { time.Sleep(10 * time.Millisecond) }) })
 		synctest.Wait()
-		var streamTotal, singleTotal atomic.Int64
-		startConnection := func(work time.Duration, total *atomic.Int64) {
+		var streamTotal, singleTotal, otherTotal atomic.Int64
+		startConnection := func(flow Flow, work time.Duration, total *atomic.Int64) {
 			goroutines.Go(func() {
-				for pacer.Wait(work); ctx.Err() == nil; pacer.Wait(work) {
+				for pacer.Wait(flow, work); ctx.Err() == nil; pacer.Wait(flow, work) {
 					total.Add(int64(work))
 				}
 			})
 		}
 		for range streamCount {
-			startConnection(batchWork, &streamTotal)
+			startConnection(Flow{Kind: KindLargeBatch}, batchWork, &streamTotal)
 		}
-		startConnection(singleWork, &singleTotal)
+		startConnection(Flow{Kind: KindSingleRequest}, singleWork, &singleTotal)
+		startConnection(Flow{Principal: "other", Kind: KindLargeBatch}, batchWork, &otherTotal)
 		goroutines.Wait()
-		require.Positive(t, singleTotal.Load())
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, singleTotal.Load(), streamTotal.Load()/streamCount/2) })
+		require.Positive(t, streamTotal.Load())
+		require.InEpsilon(t, streamTotal.Load(), singleTotal.Load(), 0.1)
+		require.InEpsilon(t, streamTotal.Load(), otherTotal.Load(), 0.1)
 	})
 }

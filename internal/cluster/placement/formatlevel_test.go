@@ -23,3 +23,16 @@ func TestNodeOfAnEarlierReleaseIsRefusedOnceAllAreUpgraded(t *testing.T) {
 		require.ErrorContains(t, err, "format_level=0, expected at least 1")
 	}
 }
+
+func TestStoreThatIgnoresWildcardsIsRefusedOnceAllStoresEnforceThem(t *testing.T) {
+	current := buildTopology(t, 1, 1, 1, 1)
+	added := &nodepb.Node{Name: "a9", Zone: "a", StoreId: 999, FormatLevel: 2}
+	change := &nodepb.TopologyChange{Change: &nodepb.TopologyChange_AddNode{AddNode: added}}
+	for _, node := range current.Nodes {
+		_, err := applyChange(buildSettledView(current, nil), change)
+		require.NoError(t, err)
+		node.FormatLevel = 3
+	}
+	_, err := applyChange(buildSettledView(current, nil), change)
+	require.ErrorContains(t, err, "format_level=2, expected at least 3")
+}

@@ -110,7 +110,7 @@ func (p *movePlanner) countRunningMoves(group uint32) int {
 
 func (p *movePlanner) canReceive(storeID uint64) bool {
 	store := p.view.stores[storeID]
-	return store.stable && !store.diskStalled
+	return store.stable && !store.diskStalled && !store.lowOnSpace
 }
 
 func (p *movePlanner) isReliable(storeID uint64) bool {

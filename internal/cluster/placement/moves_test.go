@@ -135,3 +135,14 @@ func TestStoreThatIsStableBetweenCrashesIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestMovesOntoAStoreThatHasRunLowOnSpaceBlockNoOtherDrain(t *testing.T) {
+	current := buildTopology(t, 24, 2, 2, 1)
+	findNode(current, "a1").Draining = true
+	view, _ := startMoves(t, current, nil)
+	target := view.stores[102]
+	target.lowOnSpace = true
+	view.stores[102] = target
+	findNode(view.topology, "b1").Draining = true
+	require.Len(t, planMoves(view, testReplaceAfter), maxConcurrentMoves)
+}

@@ -115,8 +115,12 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 			return nil, apierror.New(reasonPrecondition, "shard=%d has no recovery with epoch=%d; its latest has epoch=%d", shard, epoch, current)
 		}
 	}
-	if err := m.inspectStores(ctx).answers.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
+	stores := m.inspectStores(ctx).answers
+	if err := stores.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
 		return nil, err
+	}
+	if err := m.mergeSharedRevocations(ctx, stores, request.Epochs); err != nil {
+		return nil, apierror.New(reasonUnavailable, "merge the revocations of other shards: %v", err)
 	}
 	response := new(tessalyv1.RecoveryStatus)
 	var calls errgroup.Group

@@ -117,6 +117,14 @@ func (s *peerService) MergeRevocations(ctx context.Context, request *nodepb.Merg
 	return leader.MergeRevocations(ctx, request)
 }
 
+func (s *peerService) ReadSharedRevocations(request *nodepb.ReadSharedRevocationsRequest, stream nodepb.RecoveryPeerService_ReadSharedRevocationsServer) error {
+	options := &s.manager.options
+	if options.Store == nil {
+		return apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
+	}
+	return options.Store.ScanSharedRevocations(stream.Context(), request.AfterTime, stream.Send)
+}
+
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.
 func (s *peerService) submitTask(ctx context.Context, shard uint32, principal string,
 	evaluate func(registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error),

@@ -52,13 +52,19 @@ func (m *Manager) sendTombstones(ctx context.Context, shard uint32, rows []*loge
 	if epoch == 0 {
 		return nil
 	}
-	leader, err := m.dialLeader(shard, epoch)
-	if err != nil {
-		return err
-	}
-	row, err := leader.MergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epoch, Revocations: rows})
-	if err == nil && row.GetEpoch() != epoch {
-		return apierror.New(reasonUnavailable, "the leader has epoch=%d, expected %d", row.GetEpoch(), epoch)
-	}
+	_, err := m.mergeOnLeader(ctx, &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epoch, Revocations: rows})
 	return err
+}
+
+// mergeOnLeader returns the recovery row after the request, which must be that of the request's epoch.
+func (m *Manager) mergeOnLeader(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+	leader, err := m.dialLeader(request.Shard, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	row, err := leader.MergeRevocations(ctx, request)
+	if err == nil && row.GetEpoch() != request.Epoch {
+		return nil, apierror.New(reasonUnavailable, "the leader has epoch=%d, expected %d", row.GetEpoch(), request.Epoch)
+	}
+	return row, err
 }

@@ -11,3 +11,13 @@ func ComputeFormatLevel(current *nodepb.Topology) (level uint32) {
 	}
 	return level
 }
+
+// FindStoreBelowFormatLevel returns nil if every store has reached level.
+func FindStoreBelowFormatLevel(current *nodepb.Topology, level uint32) *nodepb.Node {
+	for _, node := range current.GetNodes() {
+		if node.GetStoreId() != 0 && node.GetFormatLevel() < level {
+			return node
+		}
+	}
+	return nil
+}

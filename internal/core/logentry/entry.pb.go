@@ -176,6 +176,8 @@ type Entry struct {
 	Mutations []*Mutation `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The operations that changed rows, in order, for the audit log.
 	Operations []*OperationRecord `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Identifies an admin token's account and reserved scopes. The tokens of one group share their allowance of the vault's space.
+	TokenGroup uint64 `protobuf:"fixed64,14,opt,name=token_group,json=tokenGroup,proto3" json:"token_group,omitempty"`
 	// The nanoseconds by which commit_time may be wrong, because the zones' clocks disagree. It is zero up to MaxCommitTimeUncertainty.
 	CommitTimeUncertainty int64 `protobuf:"varint,15,opt,name=commit_time_uncertainty,json=commitTimeUncertainty,proto3" json:"commit_time_uncertainty,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -259,6 +261,13 @@ func (x *Entry) GetOperations() []*OperationRecord {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Entry) GetTokenGroup() uint64 {
+	if x != nil {
+		return x.TokenGroup
+	}
+	return 0
 }
 
 func (x *Entry) GetCommitTimeUncertainty() int64 {
@@ -1819,7 +1828,7 @@ var File_internal_core_logentry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/core/logentry/entry.proto\x12\x13tessaly.logentry.v1\"\xe1\x02\n" +
+	"\"internal/core/logentry/entry.proto\x12\x13tessaly.logentry.v1\"\x82\x03\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
@@ -1831,7 +1840,9 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\v2\x1d.tessaly.logentry.v1.MutationR\tmutations\x12D\n" +
 	"\n" +
 	"operations\x18\a \x03(\v2$.tessaly.logentry.v1.OperationRecordR\n" +
-	"operations\x126\n" +
+	"operations\x12\x1f\n" +
+	"\vtoken_group\x18\x0e \x01(\x06R\n" +
+	"tokenGroup\x126\n" +
 	"\x17commit_time_uncertainty\x18\x0f \x01(\x03R\x15commitTimeUncertainty\"\x98\x01\n" +
 	"\bMutation\x125\n" +
 	"\x04type\x18\x01 \x01(\x0e2!.tessaly.logentry.v1.MutationTypeR\x04type\x12\x10\n" +

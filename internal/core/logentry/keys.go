@@ -78,7 +78,8 @@ const (
 	KindRecreatedAccount Kind = 0x30
 	// KindIssuanceHolds is keyed by prefix and holds an IssuanceHoldsRow.
 	KindIssuanceHolds Kind = 0x34
-	// KindFormerAdmin is keyed by name, and is empty. An account of that name has lost a scope to write or revoke. It is never removed.
+	// KindFormerAdmin is keyed by name, and holds the 8-byte commit time at which an account of that name last lost a scope to
+	// write or revoke. It is never removed.
 	KindFormerAdmin Kind = 0x38
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.

@@ -86,7 +86,7 @@ func (e *evaluator) updateAccount(request *tessalyv1.UpdateAccountRequest) (effe
 		}
 	}
 	isValidityUnchanged := disabled == row.GetDisabled() && slices.Equal(scopes, row.GetScopes())
-	e.recordScopeChange(name, row.GetScopes(), scopes)
+	e.recordScopeChange(e.CommitTime, name, row.GetScopes(), scopes)
 	row.Scopes, row.Disabled, row.Revision, row.UpdateTime = scopes, disabled, e.Sequence, e.CommitTime
 	account.isIssuable = account.isIssuable && !disabled
 	e.putRow(logentry.NameKey(logentry.KindAccount, name), row).ValidityUnchanged = isValidityUnchanged
@@ -126,7 +126,7 @@ func (e *evaluator) deleteAccount(request *tessalyv1.DeleteAccountRequest) (effe
 		return effect{}, err
 	}
 	uid := account.row.GetUid()
-	e.recordScopeChange(name, account.row.GetScopes(), nil)
+	e.recordScopeChange(e.CommitTime, name, account.row.GetScopes(), nil)
 	account.row, account.isIssuable = nil, false
 	e.recordFencedWrite(name, uid, writtenFields{})
 	e.deleteRow(logentry.NameKey(logentry.KindAccount, name))

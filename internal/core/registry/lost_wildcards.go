@@ -10,7 +10,7 @@ import (
 // maxWildcardMatchesPerEntry bounds an entry's size and the time of its evaluation. A writer can issue any number of IDs with one digest.
 const maxWildcardMatchesPerEntry = 1000
 
-// WildcardSearch finds the native tokens of the wildcard IDs among one request's lost revocations. No gateway does that, so the
+// WildcardSearch finds the tokens of the wildcard IDs among one request's lost revocations. No gateway does that, so the
 // shard revokes them, and only then takes back the wildcard ID, which no vault copy would send again.
 //
 // The leader passes it to each evaluation of the request as Environment.WildcardSearch, and discards it after any failure.
@@ -84,12 +84,13 @@ func (r *restorer) revokeWildcardMatches(names NameRange) (needsRepeat bool) {
 	count := min(len(search.pendingIDs), maxWildcardMatchesPerEntry)
 	for _, id := range search.pendingIDs[:count] {
 		switch record, firstMutation := r.getTokenRecord(id), len(r.mutations); {
-		case record == nil || record.row.GetImported() || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
+		case record == nil || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
 		case !IsUnderRevokerPrefixes(record.account, search.prefixesByDigest[id.Digest()]):
 		case !names.Contains(record.account):
 			search.omittedDigests[id.Digest()] = true
 		default:
-			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: r.Sequence})
+			// An imported token's own revocation preceded the wildcard's, so it was lost too.
+			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: r.Sequence, Reapplied: record.row.GetImported()})
 			r.recordOperation(record.account, firstMutation)
 		}
 	}

@@ -220,7 +220,7 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 	}
 	if a.live != nil {
 		a.scheduleSweep(a.CommitTime, a.name, a.live.GetUid())
-		a.recordScopeChange(a.name, a.live.GetScopes(), nil)
+		a.recordScopeChange(a.CommitTime, a.name, a.live.GetScopes(), nil)
 		a.reportRemovedIssuances()
 		a.report.AccountsRemoved++
 	}
@@ -243,7 +243,7 @@ func (a *stepApplier) restoreAccount(action *nodepb.AccountRestoration) {
 func (a *stepApplier) revertAccount(action *nodepb.AccountRestoration) {
 	access := a.resolveAccess(action.GetRow())
 	isValidityUnchanged := access.Disabled == a.live.GetDisabled() && slices.Equal(access.Scopes, a.live.GetScopes())
-	a.recordScopeChange(a.name, a.live.GetScopes(), access.Scopes)
+	a.recordScopeChange(a.CommitTime, a.name, a.live.GetScopes(), access.Scopes)
 	a.live.Scopes, a.live.Disabled = access.Scopes, access.Disabled
 	document := action.Document
 	if document != nil && a.written.GetDocument() {

@@ -19,6 +19,14 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 	}
 	t := transaction{reader: reader}
 	for index, revocation := range revocations[:min(len(revocations), len(latestCommitTimes))] {
+		if revocation.isSharedPrefix() {
+			bounded, err := t.boundSharedPrefix(revocation)
+			if err == nil {
+				rows[index].Value, err = bounded.MarshalVT()
+			}
+			t.recordError(err)
+			continue
+		}
 		kind := revocation.key.Kind
 		if kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindSecretID || latestCommitTimes[index] == 0 ||
 			t.getRevokedThrough(kind, string(revocation.key.Name)) >= revocation.sequence {
@@ -28,9 +36,9 @@ func BoundLostRevocations(reader Reader, rows []*logentry.Row, latestCommitTimes
 		if source := findEarlierSource(t.getRecovery(), revocation); source != nil && latestCommitTimes[index] > source.GetCommittedTime() {
 			continue
 		}
-		bounded := revocation.buildRow()
-		if bounded.Sequence, err = findRevocationBound(reader, revocation, latestCommitTimes[index]); err == nil {
-			rows[index].Value, err = bounded.MarshalVT()
+		lastEarlier, beforeFirstLater, err := findRevocationBounds(reader, revocation, latestCommitTimes[index])
+		if revocation.sequence = max(lastEarlier, beforeFirstLater); err == nil {
+			rows[index].Value, err = revocation.buildRow().MarshalVT()
 		}
 		if err != nil {
 			return fmt.Errorf("bound revocation: name=%q: %w", revocation.key.Name, err)
@@ -62,8 +70,9 @@ type createdRow interface {
 	GetCreateTime() int64
 }
 
-func findRevocationBound(reader Reader, revocation lostRevocation, latestCommitTime int64) (uint64, error) {
-	lastEarlier, beforeFirstLater := uint64(importedSequence), revocation.sequence
+// findRevocationBounds returns the sequence of the last covered record that was created by latestCommitTime, and the one before the first later record.
+func findRevocationBounds(reader Reader, revocation lostRevocation, latestCommitTime int64) (lastEarlier, beforeFirstLater uint64, err error) {
+	lastEarlier, beforeFirstLater = uint64(importedSequence), revocation.sequence
 	scanRows := func(kind logentry.Kind, row createdRow) (decodeErr error) {
 		start, end := revocation.getRange().KeyBounds(kind)
 		err := reader.Scan(start, end, func(_, value []byte) bool {
@@ -80,11 +89,11 @@ func findRevocationBound(reader Reader, revocation lostRevocation, latestCommitT
 		})
 		return cmp.Or(err, decodeErr)
 	}
-	err := scanRows(logentry.KindToken, new(logentry.TokenRow))
+	err = scanRows(logentry.KindToken, new(logentry.TokenRow))
 	if err == nil && revocation.key.Kind == logentry.KindAccountRevocation {
 		err = scanRows(logentry.KindAccount, new(logentry.AccountRow))
 	}
-	return max(lastEarlier, beforeFirstLater), err
+	return lastEarlier, beforeFirstLater, err
 }
 
 // getRange returns a range whose valid names are those that the revocation of a name or prefix concerns.

@@ -1,7 +1,10 @@
 package registry
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,17 +28,18 @@ const (
 // tokens which it names, so it names only those that lose a permission, or may have lost it to a request that has not fenced them.
 func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committed effect, withdrawn string, err error) {
 	name, tokenID := requestid.GetTarget(operation)
-	var isWithdrawal bool
 	switch update := operation.GetUpdateAccount(); {
 	case tokenID != "" && operation.GetUpdateToken() == nil:
-		name, isWithdrawal = TokenPrincipalPrefix+tokenID, e.mayTokenWrite(tokenID)
+		if e.mayTokenWrite(tokenID) {
+			withdrawn = TokenPrincipalPrefix + tokenID
+		}
 	case update.GetDisabled() || operation.GetDeleteAccount() != nil || name != "" && IsRevocation(operation):
-		isWithdrawal = e.mayLoseWrites(name, nil)
+		withdrawn = e.describeWithdrawal(name, nil)
 	case update.GetScopes() != nil:
-		isWithdrawal = e.mayLoseWrites(name, update.GetScopes().GetScopes())
+		withdrawn = e.describeWithdrawal(name, update.GetScopes().GetScopes())
 	}
-	if committed, err = e.evaluateOperation(operation); err == nil && isWithdrawal {
-		withdrawn = name
+	if committed, err = e.evaluateOperation(operation); err != nil {
+		withdrawn = ""
 	}
 	return committed, withdrawn, err
 }
@@ -50,22 +54,32 @@ func (e *evaluator) mayTokenWrite(idText string) bool {
 	if row := new(logentry.TokenRow); e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) {
 		return slices.ContainsFunc(row.GetScopes(), allowsWrites)
 	}
-	return e.mayLoseWrites(marker.GetAccount(), nil)
+	return e.describeWithdrawal(marker.GetAccount(), nil) != ""
 }
 
-// mayLoseWrites reports whether a write in progress may have been authorized by a scope of the name that is not among newScopes.
-func (e *evaluator) mayLoseWrites(name string, newScopes []string) bool {
+// describeWithdrawal returns an empty string unless a write in progress may have been authorized by a scope of the name that is not
+// among newScopes. If only an earlier request has removed one, its commit time follows the name.
+func (e *evaluator) describeWithdrawal(name string, newScopes []string) string {
 	if losesWrites(e.loadAccount(name).row.GetScopes(), newScopes) {
-		return true
+		return name
 	}
-	_, isFormerAdmin := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name))
-	return isFormerAdmin
+	if commitTime, found := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name)); found {
+		return name + " " + hex.EncodeToString(commitTime)
+	}
+	return ""
+}
+
+// ParseWithdrawal splits tessalyv1.WriteResult.withdrawn_account. earlierCommitTime is zero if the request itself has withdrawn access.
+func ParseWithdrawal(withdrawn string) (name string, earlierCommitTime uint64) {
+	name, digits, _ := strings.Cut(withdrawn, " ")
+	earlierCommitTime, _ = strconv.ParseUint(digits, 16, 64) // Without digits it is zero.
+	return name, earlierCommitTime
 }
 
 // recordScopeChange must be called for each change of an account's scopes, and for its removal.
-func (t *transaction) recordScopeChange(name string, oldScopes, newScopes []string) {
+func (t *transaction) recordScopeChange(commitTime int64, name string, oldScopes, newScopes []string) {
 	if losesWrites(oldScopes, newScopes) {
-		t.putValue(logentry.NameKey(logentry.KindFormerAdmin, name), nil)
+		t.putValue(logentry.NameKey(logentry.KindFormerAdmin, name), binary.BigEndian.AppendUint64(nil, uint64(commitTime)))
 	}
 }
 

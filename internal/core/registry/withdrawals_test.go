@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ func TestSecondOfTwoOverlappingWithdrawalsRequestsAFence(t *testing.T) {
 		f := newFixture(t)
 		f.write(createAccount("admin", "tessaly:write"), createAccount("other", "read"))
 		require.Equal(t, "admin", f.submit(operator, "", first...).Results[0].GetWithdrawnAccount())
-		for name, expected := range map[string]string{"admin": "admin", "other": ""} {
+		for name, expected := range map[string]string{"admin": fmt.Sprintf("admin %016x", f.Now.UnixNano()), "other": ""} {
 			for _, second := range []*tessalyv1.Operation{setScopes(name), setDisabled(name, true), deleteAccount(name), revokeAccountTokens(name), revokeAccount(name)} {
 				require.Equal(t, expected, f.write(second).GetWithdrawnAccount(), "operation=%v", second)
 			}

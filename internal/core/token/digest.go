@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 	"unsafe"
 )
@@ -52,13 +53,13 @@ func IdentifySecret(text string) (id ID, isPossible bool) {
 
 // UnwrapSecret removes what surrounds a secret that was copied from a configuration file or a header.
 func UnwrapSecret(text string) string {
-	const scheme = "Bearer "
+	const scheme = "Bearer"
 	for {
 		switch {
 		case len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`"):
 			text = text[1 : len(text)-1]
-		case len(text) >= len(scheme) && strings.EqualFold(text[:len(scheme)], scheme):
-			text = strings.TrimLeft(text[len(scheme):], " ")
+		case strings.IndexFunc(text, unicode.IsSpace) == len(scheme) && strings.EqualFold(text[:len(scheme)], scheme):
+			text = strings.TrimLeftFunc(text[len(scheme):], unicode.IsSpace)
 		default:
 			return text
 		}

@@ -50,3 +50,9 @@ func TestTextsThatNoImportMakesValid(t *testing.T) {
 		require.False(t, isImportable, "length=%d", len(text))
 	}
 }
+
+func TestAnyWhiteSpaceMayFollowTheBearerScheme(t *testing.T) {
+	for text, expected := range map[string]string{"Bearer  a": "a", "bearer\ta": "a", "Bearer\u00a0 a": "a", "Bearera": "Bearera", "Bearer": "Bearer"} {
+		require.Equal(t, expected, token.UnwrapSecret(text))
+	}
+}

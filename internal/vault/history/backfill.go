@@ -190,6 +190,24 @@ func (f *gapFiller) commit(ctx context.Context) error {
 	return nil
 }
 
+// SplitGap divides the gap that contains position, whose hash the caller vouches for, so that entries can fill its first part.
+func (s *Shard) SplitGap(ctx context.Context, position *logentry.Position) (isSplit bool, err error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.chain.completeFailedCommit(ctx); err != nil {
+		return false, err
+	}
+	if !slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
+		return checkBeyondHead(position, gap.After) == nil && checkBeyondHead(gap.Last, position) == nil
+	}) {
+		return false, nil
+	}
+	return true, s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
+		state.Extents = addExtent(state.GetExtents(), position, position)
+		return nil
+	})
+}
+
 // MarkGapPermanent signs that no store and no other copy has the entries of gap.
 func (s *Shard) MarkGapPermanent(ctx context.Context, gap Gap) error {
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {

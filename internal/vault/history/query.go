@@ -175,14 +175,14 @@ func (r *Reader) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Vers
 // readHistory emits the versions of the current row, as ScanKeyHistory describes them.
 func (c *cursor) readHistory(state *vaultpb.ShardState, emit func(*Version) error) error {
 	var image *Version
-	for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
+	for _, inRow := c.getStamp(); inRow; _, inRow = c.getStamp() {
 		version, err := c.readVersion()
 		if c.step(); err != nil {
 			return err
-		} else if findExtent(state, current.getSequence()) == nil || version.FromImage && !isInListedImage(state, version) {
+		} else if !isArchived(state, version) {
 			continue
 		}
-		if image != nil && (version.Deleted || image.GetDigest() != version.GetDigest()) {
+		if image != nil && !version.hasValueOf(image) {
 			err = emit(image)
 		}
 		if image = nil; version.FromImage {
@@ -198,6 +198,15 @@ func (c *cursor) readHistory(state *vaultpb.ShardState, emit func(*Version) erro
 		return nil
 	}
 	return emit(image)
+}
+
+func (v *Version) hasValueOf(image *Version) bool {
+	return !v.Deleted && v.GetDigest() == image.GetDigest()
+}
+
+// isArchived reports whether state lists the entry or image of a version in the index.
+func isArchived(state *vaultpb.ShardState, version *Version) bool {
+	return findExtent(state, version.Sequence) != nil && (!version.FromImage || isInListedImage(state, version))
 }
 
 // isInListedImage is false for a version that an incomplete or discarded image left in the index.

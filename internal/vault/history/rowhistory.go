@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 
@@ -13,8 +14,9 @@ import (
 type RowHistory struct {
 	// Position orders the rows of one scan. A later scan can continue after it, on any copy.
 	Position []byte
-	// Versions is newest first, and not empty.
-	Versions []*Version
+	Key      []byte
+	// Versions is newest first, and may be empty. It can be read once, before the scan continues.
+	Versions iter.Seq2[*Version, error]
 }
 
 // ScanKindHistories yields the rows of an indexed kind that is not restorable, after a position that may be empty.
@@ -40,31 +42,54 @@ func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) it
 		}
 		state := r.GetState()
 		return r.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
-			if key, _ := decodeRowPrefix(c.row); logentry.IsDocument(logentry.KindOf(key)) {
+			key, _ := decodeRowPrefix(c.row)
+			if logentry.IsDocument(logentry.KindOf(key)) {
 				return nil
 			}
-			row := RowHistory{Position: bytes.Clone(c.row)}
-			err := c.readHistory(state, func(version *Version) error {
-				row.Versions = append(row.Versions, version)
-				return nil
-			})
-			if err != nil || len(row.Versions) == 0 {
-				return err
-			}
-			return emit(row)
+			return emit(RowHistory{Position: bytes.Clone(c.row), Key: key, Versions: NewScan(func(emit func(*Version) error) error { return c.readHistory(state, emit) })})
 		})
 	})
+}
+
+// ScanKeyHistoryForward is ScanKeyHistory, oldest first.
+func (r *Reader) ScanKeyHistoryForward(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
+	return NewScan(func(emit func(*Version) error) error {
+		prefix, state := appendRowPrefix(nil, r.number, key), r.GetState()
+		return r.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+			var previous *Version
+			for c.iterator.Last(); c.iterator.Valid(); c.iterator.Prev() {
+				version, err := c.readVersion()
+				if err == nil && isArchived(state, version) {
+					if !version.FromImage || previous == nil || !previous.hasValueOf(version) {
+						err = emit(version)
+					}
+					previous = version
+				}
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// FindNewestValue returns the newest version of a row that is not a deletion, or nil.
+func (r *Reader) FindNewestValue(ctx context.Context, key []byte) (newest *Version, err error) {
+	for version, err := range r.ScanKeyHistory(ctx, key) {
+		if err != nil || !version.Deleted {
+			return version, err
+		}
+	}
+	return newest, nil
 }
 
 // FindMarker returns the newest marker of an ID, even if the sweep has removed it, or an empty one.
 func (r *Reader) FindMarker(ctx context.Context, id token.ID) (*logentry.TokenMarkerRow, error) {
 	marker := new(logentry.TokenMarkerRow)
-	for version, err := range r.ScanKeyHistory(ctx, logentry.IDKey(logentry.KindTokenMarker, id)) {
-		if err != nil {
-			return nil, err
-		} else if !version.Deleted {
-			return marker, marker.UnmarshalVT(version.Value)
-		}
+	version, err := r.FindNewestValue(ctx, logentry.IDKey(logentry.KindTokenMarker, id))
+	if version != nil {
+		err = marker.UnmarshalVT(version.Value)
 	}
-	return marker, nil
+	return marker, err
 }

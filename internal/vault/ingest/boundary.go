@@ -51,9 +51,22 @@ func (f *follower) narrowEpochBoundary(ctx context.Context, boundary history.Gap
 	for _, end := range append(ends, boundary.Last) {
 		if err := f.backfillThrough(ctx, after, end); err != nil {
 			return err
-		} else if _, err := f.shard.FindRunStart(end.GetSequence()); err == nil {
-			after = end.GetSequence()
 		}
+		startsInGap := func(recovery *logentry.RecoveryRow) bool {
+			return after < recovery.GetStartSequence() && recovery.GetStartSequence() <= end.GetSequence()
+		}
+		if _, err := f.shard.FindRunStart(end.GetSequence()); err != nil {
+			// An empty copy cannot tell missing entries from expired ones.
+			if after == 0 || slices.ContainsFunc(registry.ListRecoveries(latest), startsInGap) {
+				continue
+			}
+			if isSplit, err := f.shard.SplitGap(ctx, end); err != nil {
+				return err
+			} else if !isSplit {
+				continue
+			}
+		}
+		after = end.GetSequence()
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -54,7 +56,8 @@ const (
 
 // Ingester runs one follower per shard, and the repair and maintenance of all.
 type Ingester struct {
-	options Options
+	options     Options
+	refillSlots *semaphore.Weighted
 
 	mutex        sync.Mutex
 	followers    []*follower
@@ -83,7 +86,9 @@ type Problem struct {
 const TaskFollow = "follow"
 
 // New returns an ingester that does nothing before Run.
-func New(options Options) *Ingester { return &Ingester{options: options} }
+func New(options Options) *Ingester {
+	return &Ingester{options: options, refillSlots: semaphore.NewWeighted(maxParallelRefills)}
+}
 
 // Run ingests until ctx ends, and returns when all of its goroutines have.
 func (g *Ingester) Run(ctx context.Context) {
@@ -111,7 +116,6 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImages) })
 	})
-	tasks.Go(func() { g.repeat(ctx, pollPeriod, func() { g.refillSkippedEpochs(ctx) }) })
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}
@@ -128,6 +132,7 @@ func (g *Ingester) Run(ctx context.Context) {
 				started := newFollower(&g.options, shard)
 				g.followers = append(g.followers, started)
 				tasks.Go(func() { started.run(ctx) })
+				tasks.Go(func() { g.runRefill(ctx, started) })
 			}
 		}
 	})

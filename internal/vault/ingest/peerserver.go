@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -68,7 +69,7 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 		} else if err != nil {
 			return convertReadError(err)
 		}
-		if err := stream.Send(&nodepb.EntryBatch{Entries: entries}); err != nil {
+		if err := transport.SendEntries(stream, entries); err != nil {
 			return err
 		}
 		next += uint64(len(entries))

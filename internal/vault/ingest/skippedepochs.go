@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -31,18 +29,17 @@ func hasSeveralEpochsFrom(state *vaultpb.ShardState, first uint64) bool {
 	return len(epochs) >= 2 && epochs[len(epochs)-2].GetSequence() >= first && state.GetExtents()[0].GetAfter().GetSequence() < first
 }
 
-func (g *Ingester) refillSkippedEpochs(ctx context.Context) {
-	var group errgroup.Group
-	group.SetLimit(maxParallelRefills)
-	for _, f := range g.listFollowers() {
-		group.Go(func() error {
-			if err := f.refillSkippedEpochs(ctx); ctx.Err() == nil {
-				f.setProblem("refill epochs", err)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
+// runRefill is one shard's task, so a shard that skips its epochs later than another does not wait for that one's refill.
+func (g *Ingester) runRefill(ctx context.Context, f *follower) {
+	g.repeat(ctx, pollPeriod, func() {
+		if g.refillSlots.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer g.refillSlots.Release(1)
+		if err := f.refillSkippedEpochs(ctx); ctx.Err() == nil {
+			f.setProblem("refill epochs", err)
+		}
+	})
 }
 
 // refillSkippedEpochs takes the entries and images of those epochs, oldest first and without a pause.

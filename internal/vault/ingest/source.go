@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
@@ -51,7 +52,7 @@ func isSourceFailure(err error) bool {
 	return isStatus || errors.Is(err, history.ErrFork) || errors.Is(err, history.ErrRedundantImage)
 }
 
-// receiveMessages yields a stream's messages until it ends. It fails if one takes longer than timeout.
+// receiveMessages yields a stream's messages until it ends. It fails if one takes longer than timeout, apart from an announced transfer.
 func receiveMessages[T any](ctx context.Context, timeout time.Duration, open func(context.Context) (grpc.ServerStreamingClient[T], error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		streamCtx, cancel := context.WithCancel(ctx)
@@ -65,7 +66,7 @@ func receiveMessages[T any](ctx context.Context, timeout time.Duration, open fun
 				if timer.Stop(); !yield(message, nil) {
 					return
 				}
-				timer.Reset(timeout)
+				timer.Reset(timeout + computeTransferTime(message))
 			}
 		}
 		if streamCtx.Err() != nil && ctx.Err() == nil {
@@ -75,6 +76,12 @@ func receiveMessages[T any](ctx context.Context, timeout time.Duration, open fun
 			yield(nil, err)
 		}
 	}
+}
+
+// computeTransferTime returns the time for the batch that message announces, or zero.
+func computeTransferTime(message any) time.Duration {
+	batch, _ := message.(*nodepb.EntryBatch)
+	return time.Duration(min(batch.GetNextBatchSize(), transport.MaxMessageSize)) * time.Second / transport.MinFeedRate
 }
 
 // frameBuffer collects entries while the previous frame is being written.

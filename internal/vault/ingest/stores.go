@@ -32,6 +32,8 @@ type Store struct {
 
 	feedConnection *transport.Connection
 	feed           nodepb.FeedServiceClient
+	// pollConnection is apart too: behind a large batch a poll would time out, which ends the stream of that batch.
+	pollConnection *transport.Connection
 	// The remaining fields are guarded by Stores.mutex. description is nil while the store does not answer.
 	zone, address string
 	description   *nodepb.DescribeFeedResponse
@@ -77,7 +79,7 @@ func (s *Stores) Close() error {
 }
 
 func (s *Store) close() error {
-	return errors.Join(s.feedConnection.Close(), s.RestoreConnection.Close())
+	return errors.Join(s.feedConnection.Close(), s.pollConnection.Close(), s.RestoreConnection.Close())
 }
 
 // listAddresses requires s.mutex. It always includes a configured address, so that no store's description can keep the
@@ -109,6 +111,9 @@ func (s *Stores) addStore(name string) (err error) {
 	}
 	if store.RestoreConnection, err = s.dialStore(store); err != nil {
 		return errors.Join(err, store.feedConnection.Close())
+	}
+	if store.pollConnection, err = s.dialStore(store); err != nil {
+		return errors.Join(err, store.feedConnection.Close(), store.RestoreConnection.Close())
 	}
 	store.feed, s.stores[name] = nodepb.NewFeedServiceClient(store.feedConnection), store
 	return nil
@@ -182,7 +187,7 @@ func selectShardCount(reportCounts map[uint32]int, pinnedCount uint32) (uint32, 
 }
 
 func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledgements acknowledgementFunc) (*nodepb.DescribeFeedResponse, error) {
-	description, err := store.feed.DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
+	description, err := nodepb.NewFeedServiceClient(store.pollConnection).DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("store=%s: %w", store.Name, err)
 	}
@@ -191,7 +196,7 @@ func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledge
 	}
 	if request := computeAcknowledgements(description); len(request.GetHeads()) > 0 {
 		// Acknowledgements are cumulative, so the next poll repeats a failed one.
-		_, _ = store.feed.AcknowledgeArchive(ctx, request)
+		_, _ = nodepb.NewFeedServiceClient(store.pollConnection).AcknowledgeArchive(ctx, request)
 	}
 	return description, nil
 }

@@ -29,13 +29,18 @@ func (h abandonedHistory) ScanRevocations(kind logentry.Kind, endSequence uint64
 
 func (h abandonedHistory) ScanTokens(names registry.NameRange, visit registry.RowVisitor) error {
 	for row, err := range h.shard.ScanRecordHistories(h.ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, nil) {
-		for _, version := range row.Versions {
-			if err == nil && !version.Deleted && logentry.KindOf(version.Key) == logentry.KindToken {
-				err = visit(version.Key, version.Value)
-			}
-		}
 		if err != nil {
 			return err
+		} else if logentry.KindOf(row.Key) != logentry.KindToken {
+			continue
+		}
+		for version, err := range row.Versions {
+			if err == nil && !version.Deleted {
+				err = visit(version.Key, version.Value)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

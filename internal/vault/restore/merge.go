@@ -24,6 +24,9 @@ const (
 	epochPollInterval = 250 * time.Millisecond
 	// mergeRetryDelay follows a failed merge.
 	mergeRetryDelay = time.Second
+	// refillMergeInterval separates the merges of one epoch while earlier ones are refilled. Each reads every archived
+	// revocation, which would slow the refill, and the copy that has those epochs sends their revocations itself.
+	refillMergeInterval = time.Minute
 )
 
 // followRecoveries calls completeRecovery for every epoch of every shard, until ctx ends. It needs no operator and no
@@ -43,16 +46,18 @@ func (m *Manager) followRecoveries(ctx context.Context) {
 
 func (m *Manager) followShardRecoveries(ctx context.Context, shard *history.Shard) {
 	var completedEpoch, comparedMissingCount uint64
+	var refillMergeTime time.Time
 	for loggedError, delay := "", time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = epochPollInterval
 		leader, _ := m.options.FindLeader(shard.GetNumber())
 		// A backfill can bring the lost entries of a copy that reaches no store.
-		missingCount := countMissingEntries(shard)
-		if leader.Epoch == 0 || leader.Epoch == completedEpoch && missingCount == comparedMissingCount {
+		missingCount, isRefilling := countMissingEntries(shard), shard.GetState().GetSkippedEpochsEnd() != 0
+		if leader.Epoch == 0 || leader.Epoch == completedEpoch && (missingCount == comparedMissingCount || isRefilling && time.Now().Before(refillMergeTime)) {
 			continue
 		}
 		if err := m.completeRecovery(ctx, shard, leader.Epoch); err == nil {
 			completedEpoch, comparedMissingCount, loggedError = leader.Epoch, missingCount, ""
+			refillMergeTime = time.Now().Add(refillMergeInterval)
 		} else if delay = mergeRetryDelay; err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			m.options.Logger.Warn("a recovered shard may lack this copy's revocations; retrying", "shard", shard.GetNumber(), "epoch", leader.Epoch, "error", err)

@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// sharedRevocation is a row of registry.ScanSharedRevocations.
+type sharedRevocation struct {
+	row        *logentry.Row
+	commitTime int64
+}
+
+// mergeSharedRevocations sends each recovered shard the revocations of its missing interval that every shard holds, from the
+// replicas of stores. epochs is keyed by shard.
+func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, epochs map[uint32]uint64) error {
+	shards, recoveries, afterTime := slices.Sorted(maps.Keys(epochs)), map[uint32]*logentry.RecoveryRow{}, int64(math.MaxInt64)
+	for _, shard := range shards {
+		recovery, err := m.mergeOnLeader(ctx, &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epochs[shard]})
+		if err != nil {
+			return fmt.Errorf("shard=%d: %w", shard, err)
+		}
+		after, _ := registry.GetSharedLossInterval(recovery)
+		recoveries[shard], afterTime = recovery, min(afterTime, after)
+	}
+	newest := map[string]sharedRevocation{}
+	for _, answer := range stores {
+		// Another store answers to the name of one that is no member.
+		if _, isMember := m.options.Topology.NodeByStoreID(answer.Node.GetStoreId()); !isMember {
+			continue
+		}
+		if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, newest); err != nil {
+			return fmt.Errorf("store %q: %w", answer.Node.GetName(), err)
+		}
+	}
+	for _, shard := range shards {
+		if err := m.sendSharedRevocations(ctx, shard, recoveries[shard], newest); err != nil {
+			return fmt.Errorf("shard=%d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// readSharedRevocations adds a store's rows to newest, which keeps the latest of each key.
+func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterTime int64, newest map[string]sharedRevocation) error {
+	client, err := m.dialPeer(name)
+	if err != nil {
+		return err
+	}
+	stream, err := client.ReadSharedRevocations(ctx, &nodepb.ReadSharedRevocationsRequest{AfterTime: afterTime})
+	if err != nil {
+		return err
+	}
+	for {
+		row, err := stream.Recv()
+		// An earlier release records no commit times.
+		if errors.Is(err, io.EOF) || status.Code(err) == codes.Unimplemented {
+			return nil
+		}
+		var value logentry.RevocationRow
+		if err := errors.Join(err, value.UnmarshalVT(row.GetValue())); err != nil {
+			return err
+		}
+		if value.GetCommitTime() > newest[string(row.GetKey())].commitTime {
+			newest[string(row.GetKey())] = sharedRevocation{row, value.GetCommitTime()}
+		}
+	}
+}
+
+func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, recovery *logentry.RecoveryRow, newest map[string]sharedRevocation) error {
+	after, through := registry.GetSharedLossInterval(recovery)
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(newest)), func(key string) bool { return newest[key].commitTime <= after || newest[key].commitTime > through })
+	// Each row may bring a tombstone.
+	for batch := range slices.Chunk(keys, registry.MaxRestoreBatchSteps/2) {
+		request := &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: recovery.GetEpoch()}
+		for _, key := range batch {
+			request.Revocations, request.LatestCommitTimes = append(request.Revocations, newest[key].row), append(request.LatestCommitTimes, newest[key].commitTime)
+			if tombstone, slot := registry.BuildImpliedTombstone(newest[key].row); tombstone != nil && slot.Shard(m.options.Topology.Get().GetShardCount()) == shard {
+				request.Revocations, request.LatestCommitTimes = append(request.Revocations, tombstone), append(request.LatestCommitTimes, 0)
+			}
+		}
+		if _, err := m.mergeOnLeader(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+// Every shard holds the revocation of a prefix or a wildcard ID, so a recovered shard can take such a shared revocation from the
+// others. Their sequences mean nothing to it, so the row has only its commit time. See journal/bug-shared-revocation-lost-on-one-shard.md.
+
+// ScanSharedRevocations passes visit the shared revocations that committed after afterTime, without their sequences.
+func ScanSharedRevocations(reader Reader, afterTime int64, visit func(*logentry.Row) error) error {
+	t := transaction{reader: reader}
+	visitRow := func(key, value []byte) bool {
+		if logentry.KindOf(key) == logentry.KindTokenRevocation && !t.parseKey(key).TokenID.IsWildcardID() {
+			return true
+		}
+		var row logentry.RevocationRow
+		if t.decodeRow(key, value, &row); row.GetCommitTime() <= afterTime {
+			return true
+		}
+		shared, err := (&logentry.RevocationRow{CommitTime: row.GetCommitTime(), RevokerPrefixes: row.GetRevokerPrefixes()}).MarshalVT()
+		if err == nil {
+			err = visit(&logentry.Row{Key: bytes.Clone(key), Value: shared})
+		}
+		t.recordError(err)
+		return err == nil
+	}
+	t.scanRows(logentry.SingletonKey(logentry.KindPrefixRevocation), logentry.SingletonKey(logentry.KindPrefixRevocation+1), visitRow)
+	// No ID has a later expiry than a digest ID, and the expiry orders the keys.
+	firstID := token.Digest{}.BuildID(0, token.Digest{}.ID().Expiry())
+	t.scanRows(logentry.IDKey(logentry.KindTokenRevocation, firstID), logentry.SingletonKey(logentry.KindTokenRevocation+1), visitRow)
+	return t.err
+}
+
+// GetSharedLossInterval returns the commit times (after, through] of the other shards' revocations whose part on this shard the
+// recovery may have lost.
+func GetSharedLossInterval(recovery *logentry.RecoveryRow) (after, through int64) {
+	return recovery.GetMissingSince() - int64(MaxIssuanceHold), recovery.GetMissingUntil()
+}
+
+// BuildImpliedTombstone returns the tombstone of a secret whose wildcard ID row revokes under every name, and its slot. Otherwise it returns nil.
+func BuildImpliedTombstone(row *logentry.Row) (*logentry.Row, token.Slot) {
+	revocation, err := decodeLostRevocation(row)
+	if err != nil || !revocation.isWildcard() || len(revocation.revokerPrefixes) > 0 {
+		return nil, 0
+	}
+	digest := revocation.key.TokenID.Digest()
+	return &logentry.Row{Key: logentry.IDKey(logentry.KindTokenRevocation, digest.ID())}, digest.Slot()
+}
+
+func (l lostRevocation) isSharedPrefix() bool {
+	return l.key.Kind == logentry.KindPrefixRevocation && l.sequence == 0
+}
+
+// boundSharedPrefix returns this shard's row for another one's revocation of a prefix, or an empty row if it needs none.
+func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.RevocationRow, error) {
+	own := t.getNameRevocation(logentry.KindPrefixRevocation, string(revocation.key.Name))
+	recoveries := ListRecoveries(t.getRecovery())
+	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return revocation.commitTime <= recovery.GetMissingUntil() })
+	if index < 0 || own.GetCommitTime() >= revocation.commitTime {
+		return new(logentry.RevocationRow), nil
+	}
+	source := recoveries[index].GetSourceEnd()
+	if revocation.sequence = source.GetPosition().GetSequence(); source == nil {
+		revocation.sequence = recoveries[index].GetStartSequence() - 1
+	}
+	// Either the whole source precedes the revocation, or it ends before the shard committed its own part.
+	mayHaveOwnPart := own != nil && (own.GetCommitTime() == 0 || own.GetCommitTime() > revocation.commitTime-int64(RequestRetention))
+	isNearEnd := revocation.commitTime > source.GetCommittedTime()-int64(MaxIssuanceHold) && source.GetDivergedSequence() == 0
+	if source != nil && (revocation.commitTime > source.GetPosition().GetCommitTime() || !mayHaveOwnPart && isNearEnd) {
+		return revocation.buildRow(), nil
+	}
+	// Tokens from after the revocation are its replacements.
+	lastEarlier, _, err := findRevocationBounds(t.reader, revocation, revocation.commitTime)
+	if revocation.sequence = lastEarlier; lastEarlier <= own.GetSequence() {
+		return new(logentry.RevocationRow), err
+	}
+	return revocation.buildRow(), err
+}
