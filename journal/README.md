@@ -75,7 +75,9 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
 - [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
+- [A gateway kept loading from a store with a stalled disk](bug-gateway-loads-from-stalled-store.md)
 - [Held issuances were repeated every 25 ms](bug-held-issuances-have-no-backoff.md)
+- [Unread HTTP/2 control frames were outside the memory budgets](bug-http2-control-frames-unbounded.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
 - [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
@@ -87,6 +89,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A kept enable made a recreated token valid](bug-kept-enable-with-recreated-token.md)
 - [A kept token regained a withdrawn scope](bug-kept-token-regained-a-scope.md)
 - [A key rotation as root locked the vault node out of its keyring](bug-key-rotation-changed-the-owner.md)
+- [One large entry stopped a vault copy on a slow link](bug-large-entry-stopped-a-slow-feed.md)
 - [A manifest upload that completed after a restart stopped a shard](bug-late-manifest-stopped-archiving.md)
 - [Evidence of a later history stopped nobody](bug-later-history-is-ignored.md)
 - [A crash at the end of a joint configuration left a shard without a leader](bug-leaderless-after-joint-exit.md)
@@ -132,6 +135,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A rebuild that met an unreadable segment forgot request IDs](bug-rebuild-forgot-request-ids.md)
 - [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
 - [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
+- [The refill of one shard delayed the others](bug-refill-of-one-shard-delayed-the-others.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
 - [An empty copy archived no new write until it had every epoch](bug-refill-took-the-newest-epoch-last.md)
 - [A refilled or divided copy forgot holds and extended retention](bug-refilled-copy-lost-its-policy.md)
@@ -156,6 +160,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A replaced machine sent nothing to its replacement](bug-replaced-machine-missed-its-replacement.md)
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
 - [An abandoned replica revoked a restored token](bug-replica-revoked-a-restored-token.md)
+- [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
@@ -167,6 +172,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
 - [A revocation by SHA-256 bypassed rules of a revocation by ID](bug-revocation-by-digest-bypasses-rules.md)
 - [`vault revocations` accepted a name that no principal can have](bug-revocation-list-accepted-any-principal.md)
+- [`vault revocations` loaded every version of a row](bug-revocation-list-loaded-every-version.md)
 - [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
 - [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
@@ -180,6 +186,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A trusted seed gave up on absent voters after 3 s](bug-seed-gave-up-on-absent-voters.md)
 - [A series of principals could fill the vault](bug-series-of-principals-filled-the-vault.md)
 - [A shard without a survivor blocked the recovery of the others](bug-shard-without-survivor-blocked-others.md)
+- [A recovered shard lacked a revocation that the other shards had](bug-shared-revocation-lost-on-one-shard.md)
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
@@ -208,6 +215,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An unreadable approval stopped a vault node's start](bug-unreadable-approval-stopped-the-vault.md)
 - [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
 - [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
+- [A replica that could not be verified blocked its store's drain](bug-unverified-replica-blocked-a-drain.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
