@@ -21,8 +21,14 @@ const maxResidentBytes = 4 << 30
 
 // The callers keep several seconds of work outstanding at a node with one CPU, whatever that CPU's speed.
 func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
+	t.Run("barrier", func(t *testing.T) { overloadWithWrites(t, devcluster.Options{}) })
+	t.Run("lease", func(t *testing.T) { overloadWithWrites(t, devcluster.Options{EnableLeases: true}) })
+}
+
+func overloadWithWrites(t *testing.T, options devcluster.Options) {
 	const callerCount, revocationCount, minRefusalCount = 3000, 10, 1000
-	c := startCluster(t, devcluster.Options{Environment: []string{"GOMAXPROCS=1"}})
+	options.Environment = []string{"GOMAXPROCS=1"}
+	c := startCluster(t, options)
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	var tokens []client.WriteResult
 	for range revocationCount {
@@ -75,6 +81,7 @@ func TestOverloadRefusesWritesButNoRevocation(t *testing.T) {
 	stopCallers()
 	callers.Wait()
 	c.waitUntilHealthy()
+	c.waitForLeases()
 	c.commitWrite(client.IssueToken{Account: ledgerAccount})
 }
 
