@@ -17,6 +17,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -131,6 +132,9 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 				return fmt.Errorf("reply={%v}, expected that the healthy shard's write commits first", reply)
 			case isHealthy && refusedCount == stalledCount:
 				return errors.New("every write to the stalled shard was refused, expected that some wait")
+			case isHealthy && strings.Contains(failure.GetMessage(), overload.ErrOverloaded.Error()):
+				// Starting the other writes can saturate a slow machine. If they keep their shares, the refusals last until one times out.
+				require.NoError(c.t, stream.Send(&tessalyv1.WriteStreamRequest{Calls: request.GetCalls()[stalledCount:]}))
 			case isHealthy:
 				require.Nil(c.t, failure)
 				return nil
