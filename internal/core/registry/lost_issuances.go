@@ -22,6 +22,7 @@ type RowVisitor = func(key, value []byte) error
 // AbandonedHistory reads a vault copy or an abandoned replica.
 type AbandonedHistory interface {
 	// ScanRevocations visits the rows of a kind. Of several versions it selects the newest below endSequence.
+	// It may omit a row of which no recovery can have lost any version.
 	ScanRevocations(kind logentry.Kind, endSequence uint64, visit RowVisitor) error
 	// ScanTokens visits every known version of the token rows of names.
 	ScanTokens(names NameRange, visit RowVisitor) error
@@ -66,7 +67,15 @@ func mayHaveLost(recovery *logentry.RecoveryRow, sequence uint64) bool {
 }
 
 func mayAnyHaveLost(row *logentry.RecoveryRow, sequence uint64) bool {
-	return slices.ContainsFunc(ListRecoveries(row), func(recovery *logentry.RecoveryRow) bool { return mayHaveLost(recovery, sequence) })
+	return NewLossFilter(row)(sequence)
+}
+
+// NewLossFilter returns a function that reports whether a sequence is in the missing interval of any of the row's recoveries.
+func NewLossFilter(row *logentry.RecoveryRow) func(sequence uint64) bool {
+	recoveries := ListRecoveries(row)
+	return func(sequence uint64) bool {
+		return slices.ContainsFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return mayHaveLost(recovery, sequence) })
+	}
 }
 
 func getLastSurvivingSequence(recovery *logentry.RecoveryRow) uint64 {

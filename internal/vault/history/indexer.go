@@ -166,9 +166,9 @@ func (f *frameIndexer) deriveImageRecords(frame segment.Frame) error {
 	position := f.header.GetAfter()
 	record := &vaultpb.VersionRecord{CommitTime: position.GetCommitTime(), ReceiptDelay: frame.ReceiptTime - position.GetCommitTime()}
 	for _, item := range frame.Items {
-		var row logentry.Row
-		if err := row.UnmarshalVTUnsafe(item.Data); err != nil || len(row.GetKey()) == 0 {
-			return fmt.Errorf("%w: segment=%016x offset=%d is not a row", segment.ErrCorrupt, f.header.GetId(), item.Offset)
+		row, err := decodeImageRow(f.header.GetId(), item)
+		if err != nil {
+			return err
 		}
 		f.emitVersion(item, row.GetKey(), row.GetValue(), stampImage(position.GetSequence()), record)
 	}

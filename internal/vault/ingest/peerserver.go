@@ -124,7 +124,7 @@ func sendImage(shard *history.Shard, position *logentry.Position, stream grpc.Se
 	if err := stream.Send(&nodepb.SnapshotChunk{Position: position, Checked: shard.IsStateChecked(position.GetSequence())}); err != nil {
 		return err
 	}
-	for rows, err := range shard.ReadAllRows(stream.Context(), position.GetSequence()) {
+	for rows, err := range shard.ReadUnorderedRows(stream.Context(), position.GetSequence()) {
 		if err == nil {
 			err = stream.Send(&nodepb.SnapshotChunk{Rows: rows})
 		}

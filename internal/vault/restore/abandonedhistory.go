@@ -11,17 +11,34 @@ import (
 
 // abandonedHistory implements registry.AbandonedHistory for every archived epoch of a shard.
 type abandonedHistory struct {
-	ctx   context.Context
-	shard *history.Shard
+	ctx       context.Context
+	shard     *history.Shard
+	mayBeLost func(sequence uint64) bool
+	// lostKeys has, by kind, the revocations of which a recovery may have lost a version. Every epoch's image repeats
+	// every row, so a scan of all rows for each recovery would cost the square of the number of epochs.
+	lostKeys map[logentry.Kind][][]byte
+}
+
+func newAbandonedHistory(ctx context.Context, shard *history.Shard, recovery *logentry.RecoveryRow) abandonedHistory {
+	return abandonedHistory{ctx: ctx, shard: shard, mayBeLost: registry.NewLossFilter(recovery), lostKeys: map[logentry.Kind][][]byte{}}
 }
 
 func (h abandonedHistory) ScanRevocations(kind logentry.Kind, endSequence uint64, visit registry.RowVisitor) error {
-	for revocation, err := range h.shard.ScanRevocations(h.ctx, kind, endSequence, 0) {
-		if err == nil {
-			err = visit(revocation.Key, revocation.Value)
-		}
+	if _, isListed := h.lostKeys[kind]; !isListed {
+		keys, err := h.shard.ListRevocationKeys(h.ctx, kind, h.mayBeLost)
 		if err != nil {
 			return err
+		}
+		h.lostKeys[kind] = keys
+	}
+	for _, key := range h.lostKeys[kind] {
+		for revocation, err := range h.shard.ScanKeyRevocation(h.ctx, key, endSequence) {
+			if err == nil {
+				err = visit(revocation.Key, revocation.Value)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -27,6 +27,8 @@ const (
 	// refillMergeInterval separates the merges of one epoch while earlier ones are refilled. Each reads every archived
 	// revocation, which would slow the refill, and the copy that has those epochs sends their revocations itself.
 	refillMergeInterval = time.Minute
+	// refillStallTimeout ends that interval once the refill has added nothing for this long, since its source may have failed.
+	refillStallTimeout = 5 * time.Second
 )
 
 // followRecoveries calls completeRecovery for every epoch of every shard, until ctx ends. It needs no operator and no
@@ -45,19 +47,23 @@ func (m *Manager) followRecoveries(ctx context.Context) {
 }
 
 func (m *Manager) followShardRecoveries(ctx context.Context, shard *history.Shard) {
-	var completedEpoch, comparedMissingCount uint64
-	var refillMergeTime time.Time
+	var completedEpoch, comparedMissingCount, previousMissingCount uint64
+	var refillMergeTime, refillStallTime time.Duration
 	for loggedError, delay := "", time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = epochPollInterval
 		leader, _ := m.options.FindLeader(shard.GetNumber())
 		// A backfill can bring the lost entries of a copy that reaches no store.
-		missingCount, isRefilling := countMissingEntries(shard), shard.GetState().GetSkippedEpochsEnd() != 0
-		if leader.Epoch == 0 || leader.Epoch == completedEpoch && (missingCount == comparedMissingCount || isRefilling && time.Now().Before(refillMergeTime)) {
+		missingCount, now := countMissingEntries(shard), m.options.Clock.Monotonic()
+		if missingCount != previousMissingCount {
+			previousMissingCount, refillStallTime = missingCount, now+refillStallTimeout
+		}
+		isDeferred := shard.GetState().GetSkippedEpochsEnd() != 0 && now < min(refillMergeTime, refillStallTime)
+		if leader.Epoch == 0 || leader.Epoch == completedEpoch && (missingCount == comparedMissingCount || isDeferred) {
 			continue
 		}
 		if err := m.completeRecovery(ctx, shard, leader.Epoch); err == nil {
 			completedEpoch, comparedMissingCount, loggedError = leader.Epoch, missingCount, ""
-			refillMergeTime = time.Now().Add(refillMergeInterval)
+			refillMergeTime = m.options.Clock.Monotonic() + refillMergeInterval
 		} else if delay = mergeRetryDelay; err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			m.options.Logger.Warn("a recovered shard may lack this copy's revocations; retrying", "shard", shard.GetNumber(), "epoch", leader.Epoch, "error", err)
@@ -116,7 +122,7 @@ func (m *Manager) mergeShard(ctx context.Context, shard *history.Shard, recovery
 	if err != nil || !m.mayMerge(recovery) {
 		return err
 	}
-	err = registry.SendRevokedIssuances(abandonedHistory{ctx, shard}, recovery, func(rows []*logentry.Row) error {
+	err = registry.SendRevokedIssuances(newAbandonedHistory(ctx, shard, recovery), recovery, func(rows []*logentry.Row) error {
 		_, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch, Revocations: rows})
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
@@ -30,6 +31,19 @@ func (c *mergeCounter) MergeRevocations(_ context.Context, request *nodepb.Merge
 }
 
 func TestRefillOfEpochsCausesOneMergeAtItsEnd(t *testing.T) {
+	requireMergeDeferredUntil(t, func(shard *history.Shard, _ *historytest.Clock) {
+		require.NoError(t, shard.CompleteSkippedEpochs(t.Context()))
+	})
+}
+
+func TestStalledRefillDelaysNoMerge(t *testing.T) {
+	requireMergeDeferredUntil(t, func(_ *history.Shard, clock *historytest.Clock) { clock.Advance(refillStallTimeout) })
+}
+
+// requireMergeDeferredUntil requires that refilled entries cause a merge after trigger, and none before it.
+func requireMergeDeferredUntil(t *testing.T, trigger func(*history.Shard, *historytest.Clock)) {
+	t.Parallel()
+	clock := new(historytest.Clock)
 	log, shard := historytest.NewLog(0), historytest.OpenArchive(t, historytest.NewOptions(t), 1).ListShards()[0]
 	for range 10 {
 		log.Add(new(logentry.Entry))
@@ -37,7 +51,7 @@ func TestRefillOfEpochsCausesOneMergeAtItsEnd(t *testing.T) {
 	require.NoError(t, shard.AddNewestEpochImage(t.Context(), historytest.NewCheckedImage(log.GetHead(), func(func([]*logentry.Row, error) bool) {})))
 	var pollCount atomic.Int32
 	counter, client := new(mergeCounter), newMockJobLeader(shard, time.Time{}, nil)
-	m := &Manager{mergeSlots: semaphore.NewWeighted(1), options: Options{CopyNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler), FindLeader: func(uint32) (Leader, bool) {
+	m := &Manager{mergeSlots: semaphore.NewWeighted(1), options: Options{CopyNames: []string{"a"}, Clock: clock, Logger: slog.New(slog.DiscardHandler), FindLeader: func(uint32) (Leader, bool) {
 		pollCount.Add(1)
 		return Leader{Client: client, Recovery: counter, Epoch: 7}, true
 	}}}
@@ -52,6 +66,6 @@ func TestRefillOfEpochsCausesOneMergeAtItsEnd(t *testing.T) {
 	require.NoError(t, shard.Backfill(t.Context(), 0, func(yield func([][]byte, error) bool) { yield(log.Entries[:3], nil) }))
 	waitForCount(&pollCount, pollCount.Load()+10)
 	require.EqualValues(t, 1, counter.completionCount.Load())
-	require.NoError(t, shard.CompleteSkippedEpochs(t.Context()))
+	trigger(shard, clock)
 	waitForCount(&counter.completionCount, 2)
 }

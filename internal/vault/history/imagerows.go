@@ -1,0 +1,84 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/segment"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+// ReadUnorderedRows yields the rows of ReadAllRows in any order. At the sequence of an image it reads that image's segments,
+// so the cost does not grow with the other images, whose rows a scan of the index must skip.
+func (r *Reader) ReadUnorderedRows(ctx context.Context, sequence uint64) RowBatches {
+	image, err := findBase(r.GetState(), sequence)
+	if err != nil || image.GetPosition().GetSequence() != sequence {
+		return r.ReadAllRows(ctx, sequence)
+	}
+	descriptors, err := r.listImageSegments(image)
+	if err != nil || len(descriptors) != int(image.GetSegmentCount()) {
+		return r.ReadAllRows(ctx, sequence)
+	}
+	return NewScan(func(emit func([]*logentry.Row) error) error {
+		for _, descriptor := range descriptors {
+			for offset := uint32(0); offset < descriptor.GetEndOffset(); {
+				rows, endOffset, err := r.readImageFrame(ctx, descriptor.GetHeader().GetId(), offset)
+				if err != nil {
+					return fmt.Errorf("read image: shard=%d sequence=%d: %w", r.number, sequence, r.segments.reportReadError(descriptor.GetHeader().GetId(), err))
+				}
+				if err := emit(rows); err != nil {
+					return err
+				}
+				offset = endOffset
+			}
+		}
+		return nil
+	})
+}
+
+// listImageSegments returns the descriptors that the index has of image's segments, whose IDs follow the image's. Of a
+// descriptor only the header is authenticated, by its wrapped key.
+func (r *Reader) listImageSegments(image *vaultpb.Image) (descriptors []*vaultpb.Segment, err error) {
+	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableSegments, image.GetId()), appendTablePrefix(nil, r.number, tableSegments+1))
+	if err != nil {
+		return nil, err
+	}
+	for valid := iterator.First(); valid && err == nil && len(descriptors) < int(image.GetSegmentCount()); valid = iterator.Next() {
+		descriptor := new(vaultpb.Segment)
+		if err = descriptor.UnmarshalVT(iterator.Value()); descriptor.GetImageId() == image.GetId() &&
+			descriptor.GetHeader().GetAfter().GetSequence() == image.GetPosition().GetSequence() {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors, errors.Join(err, iterator.Close())
+}
+
+func (r *Reader) readImageFrame(ctx context.Context, segmentID uint64, offset uint32) (rows []*logentry.Row, endOffset uint32, err error) {
+	reader, err := r.segments.getReader(segmentID)
+	if err != nil {
+		return nil, 0, err
+	}
+	frame, err := reader.ReadFrame(ctx, offset)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, item := range frame.Items {
+		row, err := decodeImageRow(segmentID, item)
+		if err != nil {
+			return nil, 0, err
+		}
+		rows = append(rows, row)
+	}
+	return rows, frame.EndOffset, nil
+}
+
+// decodeImageRow returns a row that aliases item.Data.
+func decodeImageRow(segmentID uint64, item segment.Item) (*logentry.Row, error) {
+	row := new(logentry.Row)
+	if err := row.UnmarshalVTUnsafe(item.Data); err != nil || len(row.GetKey()) == 0 {
+		return nil, fmt.Errorf("%w: segment=%016x offset=%d is not a row", segment.ErrCorrupt, segmentID, item.Offset)
+	}
+	return row, nil
+}
