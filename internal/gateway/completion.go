@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,13 +45,20 @@ func correctInterruptedResult(merged *tessalyv1.WriteResult, parts []*writePart,
 	return merged
 }
 
-// takeWithdrawnAccounts moves that field out of results, because it is not for callers.
+// takeWithdrawnAccounts moves those fields out of results, because they are not for callers.
 func (s *writeSender) takeWithdrawnAccounts(results []*tessalyv1.WriteResult) {
 	for _, result := range results {
-		if result.GetWithdrawnAccount() != "" {
-			s.withdrawnAccounts, result.WithdrawnAccount = append(s.withdrawnAccounts, result.GetWithdrawnAccount()), ""
-			s.withdrawalHash = hashCommitTime(s.withdrawalHash, result)
+		account, earlierTime := result.GetWithdrawnAccount(), result.GetEarlierWithdrawalTime()
+		if account == "" {
+			continue
 		}
+		if otherTime, found := s.withdrawnAccounts[account]; found && otherTime != earlierTime {
+			earlierTime = 0
+		} else if s.withdrawnAccounts == nil {
+			s.withdrawnAccounts = map[string]int64{}
+		}
+		s.withdrawnAccounts[account], s.withdrawalHash = earlierTime, hashCommitTime(s.withdrawalHash, result)
+		result.WithdrawnAccount, result.EarlierWithdrawalTime = "", 0
 	}
 }
 
@@ -68,10 +76,13 @@ func (c *writeCall) needsCompletion(results []*tessalyv1.WriteResult) bool {
 func (c *writeCall) completeRevocation(results []*tessalyv1.WriteResult) error {
 	ctx, cancel := context.WithTimeout(c.ctx, completionTimeout)
 	defer cancel()
-	accounts := slices.Compact(slices.Sorted(slices.Values(c.withdrawnAccounts)))
+	accounts := slices.Sorted(maps.Keys(c.withdrawnAccounts))
 	var group errgroup.Group
 	for _, target := range c.gateway.getShards() {
-		request := &nodepb.CompleteRevocationRequest{Shard: target.number, Accounts: accounts, Prefix: c.operations[0].GetRevokePrefix().GetPrefix(), CommitHash: c.withdrawalHash}
+		request := &nodepb.CompleteRevocationRequest{
+			Shard: target.number, Accounts: accounts, EarlierWithdrawalTimes: c.withdrawnAccounts,
+			Prefix: c.operations[0].GetRevokePrefix().GetPrefix(), CommitHash: c.withdrawalHash,
+		}
 		if request.GetPrefix() != "" {
 			request.CommitHash = hashCommitTime(0, results[0])
 			request.ShardCommitTime = c.parts[target.number].results[0].GetCommitTime().AsTime().UnixNano()

@@ -15,7 +15,7 @@ func TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		g := buildRefusingGateway(nil)
 		g.shards.Store(&[]*shard{newShard(0, new(prober))})
-		call := &writeCall{writeSender: writeSender{gateway: g, withdrawnAccounts: []string{"admin"}}, ctx: t.Context(), operations: []*tessalyv1.Operation{{}}}
+		call := &writeCall{writeSender: writeSender{gateway: g, withdrawnAccounts: map[string]int64{"admin": 0}}, ctx: t.Context(), operations: []*tessalyv1.Operation{{}}}
 		require.ErrorContains(t, call.completeRevocation(nil), "have not compared")
 		g.majorityTime.SetAgreed(true)
 		require.NoError(t, call.completeRevocation(nil))

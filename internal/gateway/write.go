@@ -275,8 +275,8 @@ type writeSender struct {
 	reserved *reservation
 	// unresolvedSecrets is that field of nodepb.WriteRequest.
 	unresolvedSecrets []byte
-	// withdrawnAccounts collects that field of the results of all sends.
-	withdrawnAccounts []string
+	// withdrawnAccounts collects withdrawn_account and earlier_withdrawal_time of the results of all sends.
+	withdrawnAccounts map[string]int64
 	// withdrawalHash covers the commit times of those results.
 	withdrawalHash uint64
 	// tokenGenerationTime is that of nodepb.WriteRequest.

@@ -1199,9 +1199,11 @@ type CompleteRevocationRequest struct {
 	ShardCommitTime    int64 `protobuf:"varint,4,opt,name=shard_commit_time,json=shardCommitTime,proto3" json:"shard_commit_time,omitempty"`
 	ReportedCommitTime int64 `protobuf:"varint,5,opt,name=reported_commit_time,json=reportedCommitTime,proto3" json:"reported_commit_time,omitempty"`
 	// A hash of the commit times of the withdrawals, or zero. A call with the same one renews no fence.
-	CommitHash    uint64 `protobuf:"fixed64,6,opt,name=commit_hash,json=commitHash,proto3" json:"commit_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitHash uint64 `protobuf:"fixed64,6,opt,name=commit_hash,json=commitHash,proto3" json:"commit_hash,omitempty"`
+	// tessaly.v1.WriteResult.earlier_withdrawal_time, by element of accounts. Unless zero, it replaces commit_hash.
+	EarlierWithdrawalTimes map[string]int64 `protobuf:"bytes,7,rep,name=earlier_withdrawal_times,json=earlierWithdrawalTimes,proto3" json:"earlier_withdrawal_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CompleteRevocationRequest) Reset() {
@@ -1274,6 +1276,13 @@ func (x *CompleteRevocationRequest) GetCommitHash() uint64 {
 		return x.CommitHash
 	}
 	return 0
+}
+
+func (x *CompleteRevocationRequest) GetEarlierWithdrawalTimes() map[string]int64 {
+	if x != nil {
+		return x.EarlierWithdrawalTimes
+	}
+	return nil
 }
 
 type CompleteRevocationResponse struct {
@@ -3087,7 +3096,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x12unresolved_secrets\x18\x04 \x03(\v2=.tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntryR\x11unresolvedSecrets\x1aD\n" +
 	"\x16UnresolvedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb2\x03\n" +
 	"\x19CompleteRevocationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\baccounts\x18\x02 \x03(\tR\baccounts\x12\x16\n" +
@@ -3095,7 +3104,11 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x11shard_commit_time\x18\x04 \x01(\x03R\x0fshardCommitTime\x120\n" +
 	"\x14reported_commit_time\x18\x05 \x01(\x03R\x12reportedCommitTime\x12\x1f\n" +
 	"\vcommit_hash\x18\x06 \x01(\x06R\n" +
-	"commitHash\"\x1c\n" +
+	"commitHash\x12\x80\x01\n" +
+	"\x18earlier_withdrawal_times\x18\a \x03(\v2F.tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntryR\x16earlierWithdrawalTimes\x1aI\n" +
+	"\x1bEarlierWithdrawalTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x1c\n" +
 	"\x1aCompleteRevocationResponse\"\xa7\x01\n" +
 	"\x18ChargeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
@@ -3271,7 +3284,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
@@ -3315,94 +3328,96 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*ValidityChange)(nil),              // 39: tessaly.node.v1.ValidityChange
 	(*Grant)(nil),                       // 40: tessaly.node.v1.Grant
 	nil,                                 // 41: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	nil,                                 // 42: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 43: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 46: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 47: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 48: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 49: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 50: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 51: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 52: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 53: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 54: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 55: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 56: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 57: tessaly.logentry.v1.Mutation
+	nil,                                 // 42: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	nil,                                 // 43: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 47: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 48: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 49: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 50: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 51: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 52: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 53: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 54: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 55: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 56: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 57: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 58: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	49, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	50, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	50, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	51, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	50, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	51, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	51, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	52, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	53, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	52, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	53, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	54, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
 	13, // 15: tessaly.node.v1.FindRequestIDRequest.releases:type_name -> tessaly.node.v1.RequestLookup
 	41, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	0,  // 17: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	51, // 18: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	42, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	43, // 20: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	44, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	45, // 22: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	46, // 23: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	47, // 24: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	54, // 25: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	55, // 26: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	56, // 27: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	34, // 28: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	31, // 29: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	32, // 30: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	33, // 31: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	27, // 32: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	30, // 33: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	48, // 34: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	36, // 35: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	37, // 36: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	40, // 37: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	39, // 38: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	57, // 39: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	20, // 40: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	20, // 41: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 42: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 43: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 44: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 45: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 46: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 47: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	17, // 48: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	19, // 49: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	22, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	24, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	26, // 52: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	28, // 53: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 54: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 55: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 56: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 57: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 58: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	18, // 59: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	21, // 60: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	23, // 61: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	25, // 62: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	35, // 63: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	29, // 64: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	54, // [54:65] is the sub-list for method output_type
-	43, // [43:54] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	42, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	0,  // 18: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	52, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	43, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	44, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	45, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	46, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	47, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	48, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	55, // 26: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	56, // 27: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	57, // 28: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	34, // 29: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	31, // 30: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	32, // 31: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	33, // 32: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	27, // 33: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	30, // 34: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	49, // 35: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	36, // 36: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	37, // 37: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	40, // 38: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	39, // 39: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	58, // 40: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	20, // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	20, // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 43: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 44: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 45: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 46: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 47: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 48: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	17, // 49: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	19, // 50: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	22, // 51: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	24, // 52: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	26, // 53: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	28, // 54: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 55: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 56: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 57: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 58: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 59: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	18, // 60: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	21, // 61: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	23, // 62: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	25, // 63: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	35, // 64: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	29, // 65: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3422,7 +3437,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

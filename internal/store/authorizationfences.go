@@ -47,10 +47,9 @@ func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval
 	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
 	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 	for _, account := range request.GetAccounts() {
-		name, earlierCommitTime := registry.ParseWithdrawal(account)
-		added := fence
+		added, earlierCommitTime := fence, uint64(request.GetEarlierWithdrawalTimes()[account])
 		added.commitHash = cmp.Or(earlierCommitTime, fence.commitHash)
-		f.putFence(fencedName{name: name, isForEarlierRequest: earlierCommitTime != 0}, added)
+		f.putFence(fencedName{name: account, isForEarlierRequest: earlierCommitTime != 0}, added)
 	}
 	if prefix := request.GetPrefix(); prefix != "" {
 		f.putFence(fencedName{name: prefix, isPrefix: true}, fence)

@@ -48,9 +48,11 @@ func TestOnlyAnotherCommitRenewsAFence(t *testing.T) {
 
 func TestRequestsThatWithdrawNothingShareTheFenceOfAnEarlierOne(t *testing.T) {
 	var fences authorizationFences
-	for index, withdrawn := range []string{"admin 0a", "admin 0a", "admin 0b"} {
+	for index, earlierTime := range []int64{10, 10, 11} {
 		now := time.Duration(index) * time.Second
-		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{Accounts: []string{withdrawn}, CommitHash: uint64(index + 1)})
+		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{
+			Accounts: []string{"admin"}, EarlierWithdrawalTimes: map[string]int64{"admin": earlierTime}, CommitHash: uint64(index + 1),
+		})
 		require.Equal(t, index != 1, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now), "index=%d", index)
 	}
 }

@@ -1398,8 +1398,10 @@ type WriteResult struct {
 	ImportStep *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
 	// Set only between a store and a gateway: the account whose admin tokens may have lost a permission to write, or "token:ID" for one of them.
 	WithdrawnAccount string `protobuf:"bytes,9,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only with withdrawn_account, if an earlier request has removed the permission: that one's commit time, in Unix nanoseconds.
+	EarlierWithdrawalTime int64 `protobuf:"varint,10,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3" json:"earlier_withdrawal_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -1493,6 +1495,13 @@ func (x *WriteResult) GetWithdrawnAccount() string {
 		return x.WithdrawnAccount
 	}
 	return ""
+}
+
+func (x *WriteResult) GetEarlierWithdrawalTime() int64 {
+	if x != nil {
+		return x.EarlierWithdrawalTime
+	}
+	return 0
 }
 
 // ImportedToken is a token whose secret another system generated.
@@ -2931,7 +2940,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x8f\x03\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xc7\x03\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -2944,7 +2953,9 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\x12=\n" +
 	"\vimport_step\x18\b \x01(\v2\x1c.tessaly.v1.ImportStepResultR\n" +
 	"importStep\x12+\n" +
-	"\x11withdrawn_account\x18\t \x01(\tR\x10withdrawnAccount\"\xd0\x01\n" +
+	"\x11withdrawn_account\x18\t \x01(\tR\x10withdrawnAccount\x126\n" +
+	"\x17earlier_withdrawal_time\x18\n" +
+	" \x01(\x03R\x15earlierWithdrawalTime\"\xd0\x01\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +

@@ -1069,6 +1069,11 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierWithdrawalTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWithdrawalTime))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.WithdrawnAccount) > 0 {
 		i -= len(m.WithdrawnAccount)
 		copy(dAtA[i:], m.WithdrawnAccount)
@@ -2936,6 +2941,9 @@ func (m *WriteResult) SizeVT() (n int) {
 	l = len(m.WithdrawnAccount)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EarlierWithdrawalTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierWithdrawalTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6599,6 +6607,25 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WithdrawnAccount = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
+			}
+			m.EarlierWithdrawalTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12709,6 +12736,25 @@ func (m *WriteResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WithdrawnAccount = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
+			}
+			m.EarlierWithdrawalTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -120,7 +121,11 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 		return nil, err
 	}
 	if err := m.mergeSharedRevocations(ctx, stores, request.Epochs); err != nil {
-		return nil, apierror.New(reasonUnavailable, "merge the revocations of other shards: %v", err)
+		reason := reasonUnavailable
+		if errors.Is(err, errEarlierRelease) {
+			reason = reasonPrecondition
+		}
+		return nil, apierror.New(reason, "merge the revocations of other shards: %v", err)
 	}
 	response := new(tessalyv1.RecoveryStatus)
 	var calls errgroup.Group

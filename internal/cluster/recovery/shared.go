@@ -17,6 +17,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
+// errEarlierRelease describes a store that withholds its shared revocations, and as a leader would ignore those that it is sent.
+var errEarlierRelease = errors.New("it has an earlier release, which cannot send or merge them; upgrade or stop it")
+
 // sharedRevocation is a row of registry.ScanSharedRevocations.
 type sharedRevocation struct {
 	row        *logentry.Row
@@ -65,9 +68,10 @@ func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterT
 	}
 	for {
 		row, err := stream.Recv()
-		// An earlier release records no commit times.
-		if errors.Is(err, io.EOF) || status.Code(err) == codes.Unimplemented {
+		if errors.Is(err, io.EOF) {
 			return nil
+		} else if status.Code(err) == codes.Unimplemented {
+			return errEarlierRelease
 		}
 		var value logentry.RevocationRow
 		if err := errors.Join(err, value.UnmarshalVT(row.GetValue())); err != nil {

@@ -1453,9 +1453,10 @@ type RequestResult struct {
 	// Replaces the row's commit time if a repeat of the request has committed the operation.
 	CommitTime int64 `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// As in tessaly.v1.WriteResult.
-	WithdrawnAccount string `protobuf:"bytes,7,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	WithdrawnAccount      string `protobuf:"bytes,7,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
+	EarlierWithdrawalTime int64  `protobuf:"varint,8,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3" json:"earlier_withdrawal_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestResult) Reset() {
@@ -1535,6 +1536,13 @@ func (x *RequestResult) GetWithdrawnAccount() string {
 		return x.WithdrawnAccount
 	}
 	return ""
+}
+
+func (x *RequestResult) GetEarlierWithdrawalTime() int64 {
+	if x != nil {
+		return x.EarlierWithdrawalTime
+	}
+	return 0
 }
 
 // IssuanceHoldsRow delays the issuances under one prefix while other shards may still commit its revocation.
@@ -1950,7 +1958,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"commitTime\x12<\n" +
 	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\x12'\n" +
 	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\x12-\n" +
-	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\xfd\x01\n" +
+	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\xb5\x02\n" +
 	"\rRequestResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
@@ -1960,7 +1968,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12\x1f\n" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
 	"commitTime\x12+\n" +
-	"\x11withdrawn_account\x18\a \x01(\tR\x10withdrawnAccount\"K\n" +
+	"\x11withdrawn_account\x18\a \x01(\tR\x10withdrawnAccount\x126\n" +
+	"\x17earlier_withdrawal_time\x18\b \x01(\x03R\x15earlierWithdrawalTime\"K\n" +
 	"\x10IssuanceHoldsRow\x127\n" +
 	"\x05holds\x18\x01 \x03(\v2!.tessaly.logentry.v1.IssuanceHoldR\x05holds\"i\n" +
 	"\fIssuanceHold\x12\x1f\n" +

@@ -1135,6 +1135,11 @@ func (m *RequestResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierWithdrawalTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWithdrawalTime))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.WithdrawnAccount) > 0 {
 		i -= len(m.WithdrawnAccount)
 		copy(dAtA[i:], m.WithdrawnAccount)
@@ -1916,6 +1921,9 @@ func (m *RequestResult) SizeVT() (n int) {
 	l = len(m.WithdrawnAccount)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EarlierWithdrawalTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierWithdrawalTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4934,6 +4942,25 @@ func (m *RequestResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WithdrawnAccount = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
+			}
+			m.EarlierWithdrawalTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8534,6 +8561,25 @@ func (m *RequestResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WithdrawnAccount = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
+			}
+			m.EarlierWithdrawalTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

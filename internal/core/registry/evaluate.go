@@ -133,14 +133,14 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 			}
 		}
 		result, record, mutationCount := outcome.Results[index], &records[index], len(e.mutations)
-		committed, withdrawnAccount, err := e.evaluateWithdrawal(operation)
+		committed, withdrawn, err := e.evaluateWithdrawal(operation)
 		if err != nil {
 			result.Error = apierror.ToProto(err)
 			continue
 		}
 		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
 		result.TokenId, _ = getNewTokenID(operation)
-		result.WithdrawnAccount = withdrawnAccount
+		result.WithdrawnAccount, result.EarlierWithdrawalTime = withdrawn.account, withdrawn.earlierTime
 		if committed.hasRevision {
 			result.Revision = e.Sequence
 		}

@@ -97,6 +97,7 @@ func (r *repeatedRequest) replayResult(index int) *tessalyv1.WriteResult {
 	return &tessalyv1.WriteResult{
 		CommitTime: convertTime(cmp.Or(stored.GetCommitTime(), r.row.GetCommitTime())), WithdrawnAccount: stored.GetWithdrawnAccount(),
 		Revision: stored.GetRevision(), AccountUid: stored.GetAccountUid(), TokenId: cmp.Or(stored.GetTokenId(), tokenID),
+		EarlierWithdrawalTime: stored.GetEarlierWithdrawalTime(),
 	}
 }
 

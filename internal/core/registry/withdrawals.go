@@ -2,9 +2,7 @@ package registry
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -24,14 +22,20 @@ const (
 	AuthorizationLifetime = 1500 * time.Millisecond
 )
 
-// evaluateWithdrawal is evaluateOperation that also returns tessalyv1.WriteResult.withdrawn_account. That delays the writes of the
+// withdrawal holds withdrawn_account and earlier_withdrawal_time of a tessalyv1.WriteResult.
+type withdrawal struct {
+	account     string
+	earlierTime int64
+}
+
+// evaluateWithdrawal is evaluateOperation that also returns the withdrawal. That delays the writes of the
 // tokens which it names, so it names only those that lose a permission, or may have lost it to a request that has not fenced them.
-func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committed effect, withdrawn string, err error) {
+func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committed effect, withdrawn withdrawal, err error) {
 	name, tokenID := requestid.GetTarget(operation)
 	switch update := operation.GetUpdateAccount(); {
 	case tokenID != "" && operation.GetUpdateToken() == nil:
 		if e.mayTokenWrite(tokenID) {
-			withdrawn = TokenPrincipalPrefix + tokenID
+			withdrawn.account = TokenPrincipalPrefix + tokenID
 		}
 	case update.GetDisabled() || operation.GetDeleteAccount() != nil || name != "" && IsRevocation(operation):
 		withdrawn = e.describeWithdrawal(name, nil)
@@ -39,7 +43,7 @@ func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committe
 		withdrawn = e.describeWithdrawal(name, update.GetScopes().GetScopes())
 	}
 	if committed, err = e.evaluateOperation(operation); err != nil {
-		withdrawn = ""
+		withdrawn = withdrawal{}
 	}
 	return committed, withdrawn, err
 }
@@ -54,26 +58,23 @@ func (e *evaluator) mayTokenWrite(idText string) bool {
 	if row := new(logentry.TokenRow); e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) {
 		return slices.ContainsFunc(row.GetScopes(), allowsWrites)
 	}
-	return e.describeWithdrawal(marker.GetAccount(), nil) != ""
+	return e.describeWithdrawal(marker.GetAccount(), nil).account != ""
 }
 
-// describeWithdrawal returns an empty string unless a write in progress may have been authorized by a scope of the name that is not
-// among newScopes. If only an earlier request has removed one, its commit time follows the name.
-func (e *evaluator) describeWithdrawal(name string, newScopes []string) string {
+// describeWithdrawal returns the zero value unless a write in progress may have been authorized by a scope of the name that is not
+// among newScopes.
+func (e *evaluator) describeWithdrawal(name string, newScopes []string) withdrawal {
 	if losesWrites(e.loadAccount(name).row.GetScopes(), newScopes) {
-		return name
+		return withdrawal{account: name}
 	}
-	if commitTime, found := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name)); found {
-		return name + " " + hex.EncodeToString(commitTime)
+	switch commitTime, found := e.getValue(logentry.NameKey(logentry.KindFormerAdmin, name)); {
+	case !found:
+		return withdrawal{}
+	case len(commitTime) == 0: // An earlier release has written the row.
+		return withdrawal{account: name}
+	default:
+		return withdrawal{account: name, earlierTime: int64(binary.BigEndian.Uint64(commitTime))}
 	}
-	return ""
-}
-
-// ParseWithdrawal splits tessalyv1.WriteResult.withdrawn_account. earlierCommitTime is zero if the request itself has withdrawn access.
-func ParseWithdrawal(withdrawn string) (name string, earlierCommitTime uint64) {
-	name, digits, _ := strings.Cut(withdrawn, " ")
-	earlierCommitTime, _ = strconv.ParseUint(digits, 16, 64) // Without digits it is zero.
-	return name, earlierCommitTime
 }
 
 // recordScopeChange must be called for each change of an account's scopes, and for its removal.

@@ -1,8 +1,8 @@
 package registry_test
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,10 +15,24 @@ func TestSecondOfTwoOverlappingWithdrawalsRequestsAFence(t *testing.T) {
 		f := newFixture(t)
 		f.write(createAccount("admin", "tessaly:write"), createAccount("other", "read"))
 		require.Equal(t, "admin", f.submit(operator, "", first...).Results[0].GetWithdrawnAccount())
-		for name, expected := range map[string]string{"admin": fmt.Sprintf("admin %016x", f.Now.UnixNano()), "other": ""} {
+		for name, expected := range map[string]string{"admin": "admin", "other": ""} {
 			for _, second := range []*tessalyv1.Operation{setScopes(name), setDisabled(name, true), deleteAccount(name), revokeAccountTokens(name), revokeAccount(name)} {
 				require.Equal(t, expected, f.write(second).GetWithdrawnAccount(), "operation=%v", second)
 			}
 		}
+	}
+}
+
+// A store of release 31139cc fences withdrawn_account verbatim, and ignores earlier_withdrawal_time.
+func TestEarlierWithdrawalTimeIsSeparateFromTheAccountName(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("admin", "tessaly:write"))
+	first := f.write(setScopes("admin"))
+	require.Zero(t, first.GetEarlierWithdrawalTime())
+	for attempt := range 2 {
+		f.advanceTime(time.Millisecond)
+		second := f.submit(operator, "request", setScopes("admin")).Results[0]
+		require.Equal(t, "admin", second.GetWithdrawnAccount(), "attempt=%d", attempt)
+		require.Equal(t, first.GetCommitTime().AsTime().UnixNano(), second.GetEarlierWithdrawalTime(), "attempt=%d", attempt)
 	}
 }
