@@ -141,3 +141,43 @@ func TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken(t *testing.T) {
 	isFinished.Store(true)
 	require.NoError(t, errors.Join(err, withdrawals.Wait()))
 }
+
+// The reply of the first leader is lost, and the gateway repeats the write with a principal that can write nothing.
+func TestCommittedWriteIsNotRejectedAfterItsScopeIsRemoved(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
+	names, scopes := c.createAccountOnEveryShard(), []string{"tessaly:write"}
+	c.commitWrite(client.UpdateAccount{Name: names[0], Scopes: &scopes})
+	ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+c.commitWrite(client.IssueToken{Account: names[0], Scopes: scopes}).Token)
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	service, operator, errs := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")), c.openGatewayClient("gateway-b1"), make(chan error, 1)
+	nameIndex := 0
+	// An attempt that ends without a commit is repeated with another name.
+	c.waitUntil(func() error {
+		name := names[0]
+		for ; c.GetShard(name) != c.GetShard(names[1]); nameIndex++ {
+			name = fmt.Sprint("created/", nameIndex)
+		}
+		require.NoError(t, c.Heal())
+		if _, err := service.IssueToken(ctx, &tessalyv1.IssueTokenRequest{Account: names[1]}); err != nil {
+			return err
+		}
+		require.NoError(t, c.CutOneWay("c1", "gateway-a1"))
+		go func() {
+			_, err := service.CreateAccount(ctx, &tessalyv1.CreateAccountRequest{Name: name})
+			errs <- err
+		}()
+		for isEnded := false; !isEnded; {
+			isEnded = len(errs) > 0
+			if _, err := operator.GetAccount(c.ctx, name); err == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("the creation has not committed: %w", <-errs)
+	})
+	_, err := operator.Write(c.ctx, client.UpdateAccount{Name: names[0], Scopes: &[]string{}})
+	require.NoError(t, err)
+	c.pinLeader(names[1], "b1")
+	err = <-errs
+	require.NotEqual(t, client.OutcomeRejected, client.OutcomeOf(err), "error=%v", err)
+}

@@ -12,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )
@@ -173,9 +174,14 @@ func (p *forwardedPart) finish(results []*tessalyv1.WriteResult, err error) {
 	p.write.finishPart()
 }
 
-// withholdUnrecordedRejections makes a rejection unknown if an earlier attempt may still commit. Only a request ID keeps it from that.
+// withholdUnrecordedRejections makes a rejection unknown if an earlier attempt may have committed, or may still commit. Only the
+// request's row excludes that, and a shard neither reads nor writes the row of a principal that has lost every permission to write.
 func (p *forwardedPart) withholdUnrecordedRejections() {
-	if p.write.requestID != "" || p.call.lastErr == nil || p.operations[0].GetImportStep().GetDryRun() {
+	if p.call.lastErr == nil || p.operations[0].GetImportStep().GetDryRun() {
+		return
+	}
+	access := registry.NewAccess(p.authorization.principal)
+	if p.write.requestID != "" && (access.AllowsAny(registry.PermissionWrite) || access.AllowsAny(registry.PermissionRevoke)) {
 		return
 	}
 	for index, result := range p.results {
