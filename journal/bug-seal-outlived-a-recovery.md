@@ -26,10 +26,17 @@ To them it is a restart of two processes while C is down, after which they must 
 |---|---|
 | The sender crashes | It logs a limit before it sends it, and the withdrawal after the reply. |
 | The sender is rolled back | Its verification asks the holder, whose report has the limit. |
+| The sender is the backup | It sends no active limit until it has verified every replica, which uses up any seal. |
+| The command goes to a node of an earlier release | No store writes or accepts a seal while a node is below format level 3. |
 | The holder is rolled back | The sender's disk is then current, and has its own seal. It sends the limit again to each new incarnation. |
 | A limit arrives after its withdrawal | Limits are ordered by incarnation and sequence. |
 | A new voter replaces the absent one | A limit lists the allowed witnesses. |
 | Both peers have failed | A limit is logged only for a peer that has just answered. |
+
+**The first fix was incomplete.** An independent model-run test gave the refused backup SIGTERM and started it again. Its final limit excluded every witness, `trust-disk` succeeded, and the revoked token was valid.
+A backup that was verified in only some groups did the same when it lost a voter, since limits are per store. Reading the code also showed that only the node that gets the command refuses, which an earlier release does not.
+The two rules above for the backup and the earlier release end these. A backup that release 31139cc starts still sends the limit. If both the sender and the holder are older disks, which the
+[assumptions](../docs/guarantees.md#assumptions) exclude, a withdrawn limit can count again.
 
 **Rejected.** A witness that voids its seals when it is cut off: with A rebooting and C down, it always is. Depositing seals in the vault: a cluster may have none, and it must have no say in a live answer. A refused connection as proof that the
 witness has ended: firewalls refuse too. Refusing only a disk that is known to be older: a snapshot from the moment of C's failure is not.
@@ -37,5 +44,6 @@ witness has ended: firewalls refuse too. Refusing only a disk that is known to b
 **Tests.** `TestWitnessThatMissedARecoveryConfirmsNoSeal` and `TestTrustingDisksAfterACrashDuringAnOutageNeedsNoFlag` on processes, and `multiraft/witnesslimit_test.go`. The other tests of `trust-disk`, `tessaly verify` and the simulation now pass the flag.
 
 **Cost.** `trust-disk` needs the flag or the wait after simultaneous failures, and if the reachable voter failed before the unreachable one. If C fails while it holds A's limit, as during a restart of A or B, A's later reboots in that outage have no seal.
-`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that. The simulation met it when C failed 41 ms after its restart, and now allows 1 s for the withdrawal.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that, and [the withdrawal](bug-restarted-voter-counted-as-stopping.md) now starts at the first contact.
+`trust-disk` also needs the flag or the wait if the store had an unverified replica when it stopped or lost the voter.
 An orderly stop takes two more round trips and fsyncs, at most 1 s while the own disk works.

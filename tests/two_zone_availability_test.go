@@ -133,11 +133,16 @@ func TestWitnessThatMissedARecoveryConfirmsNoSeal(t *testing.T) {
 	c.waitUntilAbleToSeal()
 	require.NoError(t, errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.Isolate("b1"), c.RestoreData("a1")))
 	c.startNodes("a1", "c1")
-	c.waitUntil(func() error {
+	expectRefusal := func() error {
 		output, err := c.liveRunner.buildCommand("--timeout", "1m", "--yes", "--json", "cluster", "trust-disk", "--endpoint", c.getNode("a1").GRPCAddress).CombinedOutput()
 		require.NotContains(t, string(output), `"started": true`, "the epoch would acknowledge revocations that b1 and the sealed disk lack")
 		return expectTrue(strings.Contains(string(output), "[b1] may hold seals"), "output=%s error=%v, expected a refusal", output, err)
-	})
+	}
+	c.waitUntil(expectRefusal)
+	// An orderly stop of the backup is no evidence about the sealed disk.
+	require.NoError(t, c.StopNodes("a1"))
+	c.startNodes("a1")
+	c.waitUntil(expectRefusal)
 	require.NoError(t, c.Heal())
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	c.requireInvalid(subject.Token, reasonRevoked)

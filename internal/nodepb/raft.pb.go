@@ -89,6 +89,8 @@ type RaftHeader struct {
 	// Another process of the sender's store has run since the sender's disk was last verified. The receiver accepts a
 	// higher incarnation only if no other process answers at the store's address.
 	WasSuperseded bool `protobuf:"varint,6,opt,name=was_superseded,json=wasSuperseded,proto3" json:"was_superseded,omitempty"`
+	// A random number that differs after each restart, even within one incarnation. Zero from a version that has none.
+	ProcessId     uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *RaftHeader) GetWasSuperseded() bool {
 		return x.WasSuperseded
 	}
 	return false
+}
+
+func (x *RaftHeader) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type RaftStreamEnd struct {
@@ -1838,7 +1847,7 @@ var File_internal_nodepb_raft_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\xed\x02\n" +
+	"\x1ainternal/nodepb/raft.proto\x12\x0ftessaly.node.v1\"\x8c\x03\n" +
 	"\n" +
 	"RaftHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\"\n" +
@@ -1846,7 +1855,9 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\vto_store_id\x18\x03 \x01(\x06R\ttoStoreId\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12a\n" +
 	"\x12known_incarnations\x18\x05 \x03(\v22.tessaly.node.v1.RaftHeader.KnownIncarnationsEntryR\x11knownIncarnations\x12%\n" +
-	"\x0ewas_superseded\x18\x06 \x01(\bR\rwasSuperseded\x1aD\n" +
+	"\x0ewas_superseded\x18\x06 \x01(\bR\rwasSuperseded\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\x06R\tprocessId\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x0f\n" +

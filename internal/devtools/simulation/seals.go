@@ -16,9 +16,6 @@ const (
 	// rebootsInOutageFault and missedBootstrapFault require service, so each runs without other faults.
 	rebootsInOutageFault = "reboots-in-outage"
 	missedBootstrapFault = "missed-bootstrap"
-
-	// limitWithdrawalBound is how long after a restart the stores may take to withdraw their witness limits, which prevent seals.
-	limitWithdrawalBound = time.Second
 )
 
 // shutDown stops the process in order, and then turns the machine off.
@@ -64,7 +61,6 @@ func (r *run) rebootDuringOutage() bool {
 	if !r.waitForRecovery() || hasChance(30) && (!r.restartTwoZones() || !r.waitForRecovery()) {
 		return false
 	}
-	time.Sleep(limitWithdrawalBound)
 	absent := pick(zones)
 	defer r.startOutage(r.selectStores(absent))()
 	for range 1 + rand.IntN(3) {

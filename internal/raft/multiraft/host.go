@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type Host struct {
 	options      Options
 	logger       *slog.Logger
 	tickInterval time.Duration
+	processID    uint64
 	log          *raftlog.Log
 	mark         *highWaterMark
 	incarnations *incarnations
@@ -89,6 +91,7 @@ func Open(options Options) (*Host, error) {
 		options:           options,
 		logger:            options.Logger,
 		tickInterval:      options.ElectionTimeout / electionTicks,
+		processID:         rand.Uint64(),
 		mark:              &highWaterMark{},
 		started:           make(chan struct{}),
 		contacts:          make(chan leaderContact, maxQueuedContacts),

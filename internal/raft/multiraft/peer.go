@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/tessaly/registry/internal/cluster/probation"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -35,8 +36,10 @@ type peer struct {
 	incomingStreamCount atomic.Int32
 	// wasConnected is set if there was such a call at the last tick, or since.
 	wasConnected atomic.Bool
-	// stopTime is set from the peer's orderly stop until it verifies its disk.
+	// stopTime is set from the peer's orderly stop until a call from its next process.
 	stopTime atomic.Pointer[time.Time]
+	// processID is that of the peer's last call.
+	processID atomic.Uint64
 	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
 	pendingAcknowledgementCount atomic.Int32
 	// isInspecting is set while an InspectReplicas call to the peer is running.
@@ -82,6 +85,15 @@ func (h *Host) dialPeer(storeID uint64, lane transport.Lane) (nodepb.RaftService
 		return nil, err
 	}
 	return nodepb.NewRaftServiceClient(connection), nil
+}
+
+// reconnectPeer ends the backoff of the control connection to a peer that has just started.
+func (h *Host) reconnectPeer(storeID uint64) {
+	connection, _ := h.options.Dialer.DialStore(storeID, transport.LaneControl) // The next call reports a failure.
+	// ResetConnectBackoff races with the creation of the subchannel, which precedes the first failure.
+	if shared, isShared := connection.(*transport.Connection); isShared && shared.GetState() == connectivity.TransientFailure {
+		shared.ResetConnectBackoff()
+	}
 }
 
 // outgoing is one item of a batch: a group's message, or a request, response or health report.

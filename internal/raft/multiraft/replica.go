@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 )
@@ -139,6 +140,7 @@ func (r *Replica) startRaft() {
 	r.node = node
 	r.leadership = Leadership{Term: r.hardState.Term}
 	r.publishView()
+	wakeup.Signal(r.host.verifierSignal) // The store may have witness limits to withdraw.
 	if r.configuration.HasQuorum(r.isSelf) {
 		r.elector.campaignTicks = electionTicks
 	}

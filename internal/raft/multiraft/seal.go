@@ -52,11 +52,11 @@ func (s *heldSeal) isExpired() bool {
 	return max(time.Since(s.depositTime), time.Since(s.depositTime.Round(0))) > maxSealAge
 }
 
-// canShareSeal reports whether no configuration change is in progress, and none can commit without this store or peerID. It
-// requires the replica's mutex.
+// canShareSeal reports whether seals are allowed, no configuration change is in progress, and none can commit without this store
+// or peerID. It requires the replica's mutex.
 func (r *Replica) canShareSeal(peerID uint64) bool {
 	voters := r.configuration.Voters
-	return !r.configuration.IsJoint() && slices.Contains(voters, peerID) && slices.ContainsFunc(voters, r.isSelf) &&
+	return r.host.options.AllowsSeals() && !r.configuration.IsJoint() && slices.Contains(voters, peerID) && slices.ContainsFunc(voters, r.isSelf) &&
 		hasMajority(voters, func(storeID uint64) bool { return storeID == peerID || r.isSelf(storeID) }) &&
 		len(r.log.FindConfigurationIndexes(r.applied.Index)) == 0
 }

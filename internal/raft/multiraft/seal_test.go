@@ -103,6 +103,41 @@ func TestVoterThatStoppedLongAgoCountsAsFailed(t *testing.T) {
 	c.waitForConvergence(testGroup, 2, 3)
 }
 
+// Store 1 resumes with store 3's report, and so never asks store 2 for one.
+func TestVoterThatHasRestartedCountsAsFailed(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.stores[1].shutDownInOrder()
+	require.NotNil(t, c.stores[2].host.getPeer(1).stopTime.Load())
+	c.stores[2].isIsolated.Store(true)
+	c.stores[1].start()
+	c.waitForConvergence(testGroup, 1, 3)
+	c.stores[2].isIsolated.Store(false)
+	c.commit(testGroup, "restarted")
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.waitUntilAbleToSeal()
+	c.stores[1].stop()
+	sealed := c.stores[2].getReplica()
+	c.stores[2].shutDownInOrder()
+	require.NotZero(t, sealed.record.Seal.GetNonce())
+}
+
+func TestSealNeedsThePermissionOfBothStores(t *testing.T) {
+	t.Parallel()
+	for _, refusingID := range []uint64{2, 3} {
+		c := startGroup(t, 3, func(options *Options) {
+			isAllowed := options.StoreID != refusingID
+			options.AllowsSeals = func() bool { return isAllowed }
+		})
+		c.waitForConvergence(testGroup, 1, 2, 3)
+		c.stores[1].stop()
+		stopped := c.stores[2].getReplica()
+		c.stores[2].shutDownInOrder()
+		require.Nil(t, stopped.record.Seal)
+	}
+}
+
 func TestWitnessDropsAnOldSeal(t *testing.T) {
 	t.Parallel()
 	c := sealStore2(t, 3)

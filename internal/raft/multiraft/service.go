@@ -52,6 +52,11 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.requireNoDuplicate(ctx, header); err != nil {
 		return err
 	}
+	// A restarted peer may resume with another voter's report, so any of its calls has to end its orderly stop.
+	if p := h.getPeer(header.FromStoreId); p.processID.Swap(header.ProcessId) != header.ProcessId {
+		p.stopTime.Store(nil)
+		h.reconnectPeer(header.FromStoreId)
+	}
 	return h.recordHeader(header)
 }
 
@@ -138,7 +143,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 	if health := batch.Health; health != nil {
 		report := decodeHealth(health)
 		b.peer.health.Store(report)
-		b.peer.contactTime.Store(&report.receiveTime)
+		b.host.recordContact(b.peer, &report.receiveTime)
 	}
 	for _, encoded := range batch.Messages {
 		message, err := decodeMessage(b.header, encoded)
@@ -194,9 +199,7 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
-	caller := s.host.getPeer(request.Header.FromStoreId)
-	caller.stopTime.Store(nil)
-	caller.contactTime.Store(new(time.Now()))
+	s.host.recordContact(s.host.getPeer(request.Header.FromStoreId), new(time.Now()))
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)

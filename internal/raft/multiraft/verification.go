@@ -240,6 +240,7 @@ func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*node
 		return nil, fmt.Errorf("report_count=%d, expected %d", len(response.Reports), len(requests))
 	}
 	h.incarnations.recoverSentLimit(storeID, response.WitnessLimit)
+	h.recordContact(h.getPeer(storeID), new(time.Now()))
 	return response.Reports, nil
 }
 

@@ -14,7 +14,7 @@ const protocolVersion = 1
 func (h *Host) newHeader(toStoreID uint64) *nodepb.RaftHeader {
 	storeID, known := h.options.StoreID, h.GetKnownIncarnations().ByStoreID
 	return &nodepb.RaftHeader{
-		ProtocolVersion: protocolVersion, FromStoreId: storeID, ToStoreId: toStoreID,
+		ProtocolVersion: protocolVersion, FromStoreId: storeID, ToStoreId: toStoreID, ProcessId: h.processID,
 		Incarnation: known[storeID], KnownIncarnations: known, WasSuperseded: h.incarnations.wasSuperseded.Load(),
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -19,7 +21,7 @@ import (
 //
 // A store that stops, or loses a fellow voter, therefore sends a witness limit to the others: it seals only with a listed store
 // until the receiver has durably stored another limit. The sender logs a narrower limit before it sends it, and a wider one
-// after the reply.
+// after the reply. It sends no active limit while a replica is unverified, because that disk may itself be the backup.
 
 // sealExpiryWait is how long after a replica's start every earlier seal has expired, even if the witness's clocks run slow.
 const sealExpiryWait = maxSealAge + time.Minute
@@ -52,12 +54,26 @@ func (v *diskVerifier) computeRemainingSealLifetime() time.Duration {
 	return max(sealExpiryWait-time.Since(v.startTime), 0)
 }
 
-// listSealWitnesses returns the witnesses of the logged seals, which no limit may exclude.
-func (h *Host) listSealWitnesses() (storeIDs []uint64) {
+// hasVerifiedAllReplicas reports whether this process has verified each replica, even one that has stopped since. No other copy of
+// the disk then has a seal that a witness would confirm.
+func (h *Host) hasVerifiedAllReplicas() bool {
 	for _, r := range h.getReplicaMap() {
 		if r.IsVerified() {
 			continue
 		}
+		r.mutex.Lock()
+		wasVerified := r.verifier.startTime.IsZero()
+		r.mutex.Unlock()
+		if !wasVerified {
+			return false
+		}
+	}
+	return true
+}
+
+// listSealWitnesses returns the witnesses of the logged seals, which no limit may exclude.
+func (h *Host) listSealWitnesses() (storeIDs []uint64) {
+	for _, r := range h.getReplicaMap() {
 		r.mutex.Lock()
 		if seal := r.record.Seal; seal != nil {
 			storeIDs = append(storeIDs, seal.WitnessStoreId)
@@ -65,6 +81,14 @@ func (h *Host) listSealWitnesses() (storeIDs []uint64) {
 		r.mutex.Unlock()
 	}
 	return sortUnique(storeIDs)
+}
+
+// recordContact notes that the peer runs. If it counted as lost, the limits are withdrawn at once: a holder that fails
+// before that prevents seals for its whole outage.
+func (h *Host) recordContact(p *peer, now *time.Time) {
+	if previous := p.contactTime.Swap(now); previous == nil || now.Sub(*previous) > h.options.PeerTimeout {
+		wakeup.Signal(h.verifierSignal)
+	}
 }
 
 // updateWitnessLimits starts to send the current limit to each running fellow voter that lacks it.
@@ -86,7 +110,10 @@ func (h *Host) updateWitnessLimits() {
 		p, sent, incarnation := h.getPeer(storeID), h.incarnations.getSentLimit(storeID), h.incarnations.getHighest(storeID)
 		limit := &nodepb.WitnessLimit{Active: hasLostVoter || hasUnseenVoter && sent.GetActive()}
 		if limit.Active {
-			limit.StoreIds = sortUnique(append(h.listSealWitnesses(), runningIDs...))
+			if !h.hasVerifiedAllReplicas() {
+				continue
+			}
+			limit.StoreIds = runningIDs
 		}
 		// A receiver with a new incarnation may be on an older disk, with an outdated limit.
 		if allowSameWitnesses(sent, limit) && p.limitIncarnation.Load() == incarnation || !p.isSendingLimit.CompareAndSwap(false, true) {
@@ -94,20 +121,27 @@ func (h *Host) updateWitnessLimits() {
 		}
 		p.limitIncarnation.Store(0)
 		h.startTask(func() {
-			defer p.isSendingLimit.Store(false)
 			ctx, cancel := context.WithTimeout(h.ctx, h.options.PeerTimeout)
 			defer cancel()
 			if err := h.sendWitnessLimit(ctx, storeID, limit); err != nil {
+				p.isSendingLimit.Store(false)
 				h.logger.Debug("sending the witness limit failed", "peer", formatStoreID(storeID), "error", err)
 				return
 			}
 			p.limitIncarnation.Store(incarnation)
+			p.isSendingLimit.Store(false)
+			if limit.Active {
+				wakeup.Signal(h.verifierSignal) // The lost voter may have returned during the call.
+			}
 		})
 	}
 }
 
 // sendFinalWitnessLimit tells the receivers that this stopped host has only the seals that it has logged.
 func (h *Host) sendFinalWitnessLimit(receiverIDs []uint64) {
+	if !h.hasVerifiedAllReplicas() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), h.options.PeerTimeout/3) // A receiver's disk may have stalled.
 	defer cancel()
 	limit := &nodepb.WitnessLimit{Active: true, StoreIds: h.listSealWitnesses()}
@@ -124,7 +158,7 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 		return err
 	}
 	// A limit that is logged for a failed receiver would prevent seals for its whole outage, so a call without one comes first.
-	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}); err != nil {
+	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active)); err != nil {
 		return err
 	}
 	request := &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID), Limit: &nodepb.WitnessLimit{Active: limit.Active, StoreIds: limit.StoreIds}}

@@ -22,6 +22,16 @@ func (s *testStore) waitForUnlimitedWitnesses() {
 	})
 }
 
+// waitUntilAbleToSeal waits until each store has heard from its fellow voters, and has withdrawn its limits.
+func (c *testCluster) waitUntilAbleToSeal() {
+	for _, s := range c.stores {
+		for _, storeID := range s.host.listFellowVoters() {
+			waitUntil(c.t, "the voter has reported", func() bool { return s.host.getHealth(storeID) != nil })
+		}
+		s.waitForUnlimitedWitnesses()
+	}
+}
+
 func TestWitnessLimitPreventsASealUntilItIsWithdrawn(t *testing.T) {
 	t.Parallel()
 	for _, variant := range []string{"withdrawn", "receiver fails", "sender restarts", "sender is rolled back"} {
@@ -74,12 +84,42 @@ func TestOrderlyStopWithoutASealLeavesADurableLimit(t *testing.T) {
 func TestLimitDoesNotExcludeTheWitnessOfALoggedSeal(t *testing.T) {
 	t.Parallel()
 	c := sealStore2(t, 3)
+	require.Equal(t, []uint64{3}, c.stores[3].getReplica().Inspect().WitnessLimits[2].GetStoreIds())
 	c.stores[3].stop()
 	c.stores[1].start()
 	c.stores[2].start()
 	waitUntil(t, "store 1 has resumed", c.stores[1].getReplica().IsVerified)
 	c.stores[2].shutDownInOrder()
-	require.Equal(t, []uint64{3}, c.stores[1].getReplica().Inspect().WitnessLimits[2].GetStoreIds())
+	require.False(t, ExcludesWitness(c.stores[1].getReplica().Inspect(), 2, 3))
+}
+
+// Store 2 runs on a backup, while its own disk has a seal with store 3. In a second group, which store 3 is not in, it is verified.
+func TestStoreWithAnUnverifiedReplicaSendsNoLimit(t *testing.T) {
+	t.Parallel()
+	const secondGroup = testGroup + 1
+	c := startGroup(t, 4, nil)
+	c.bootstrap(secondGroup, 1, 2, 4)
+	holder, sender := c.stores[1], c.stores[2]
+	c.waitUntilAbleToSeal()
+	backup := sender.copyDisk()
+	holder.stop()
+	sealed := sender.getReplica()
+	sender.shutDownInOrder()
+	require.EqualValues(t, 3, sealed.record.Seal.GetWitnessStoreId())
+	c.stores[3].isIsolated.Store(true)
+	sender.restoreDisk(backup)
+	sender.bootCount++
+	sender.start()
+	holder.start()
+	c.waitForConvergence(secondGroup, 1, 2, 4)
+	waitUntil(t, "store 2 has called store 1", func() bool { return sender.host.getPeer(holder.id).limitIncarnation.Load() != 0 })
+
+	c.stores[4].stop()
+	waitUntil(t, "store 2 has lost store 4", func() bool { return sender.host.getPeer(4).contactTime.Load().IsZero() })
+	sender.waitForTicks()
+	require.False(t, ExcludesWitness(holder.getReplica().Inspect(), sender.id, 3), "after the loss of a voter")
+	sender.shutDownInOrder()
+	require.False(t, ExcludesWitness(holder.getReplica().Inspect(), sender.id, 3), "after an orderly stop")
 }
 
 func TestDelayedLimitDoesNotReplaceItsWithdrawal(t *testing.T) {

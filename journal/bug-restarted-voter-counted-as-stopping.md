@@ -1,0 +1,21 @@
+# A reboot left no seal after a voter's restart
+
+**Found by** the simulation's `reboots-in-outage`, in seeds 901083 and 20042.
+
+**How it showed.** B restarts, the cluster recovers, and B fails. A then reboots in order, has no seal, and the shard stops until B returns.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 901083 | B had announced its orderly stop, and only its request for a report ended that. It resumed with C's report while A was cut off. For 5 minutes A took B's next failure for part of a stop of the whole cluster. | Each call names its process, and one from another process ends the stop. |
+| 20042 | B failed 41 ms after its restart, and still held A's [witness limit](bug-seal-outlived-a-recovery.md). The withdrawal waited for a health report, for the verifier's next tick, and up to 240 ms for the backoff of A's connection to B. | The first contact with a lost voter and the start of a replica each wake the verifier. A call from a new process ends the backoff. |
+
+**Failed attempt.** The simulation first waited 1 s before the outage. That hid the second cause instead of fixing it, and was removed. Without the wait, 1 of 150 seeds of that fault failed before the fix, and none of 1,200 after it.
+
+**Rejected.** Ending the stop with any message: the stopping process still sends some after its announcement, and two stores that stop together would seal again. Removing the limits: every `trust-disk` would need a flag or a wait of 21 minutes.
+
+**What remains.** A withdrawal takes two round trips and two fsyncs. If the holder fails within those, or before the lost voter is connected again, it keeps the limit, and the store must not seal: a recovery would rely on it.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that.
+
+**Tests.** `TestVoterThatHasRestartedCountsAsFailed`, and the simulation without the wait.
+
+**Cost.** Nine bytes in the header of each call between stores. Earlier releases ignore them.
