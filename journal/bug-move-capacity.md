@@ -9,7 +9,7 @@
 **Fix.** It counts each joining replica whose store is reachable and not stalled. A group without a known leader counts unless its stores report it as settled. Redirecting a running move needs no capacity, and a stalled store is no target.
 
 A later model-run review found that moves onto a store that has since run low on space kept their capacity too. Such a store now counts like a stalled one
-(`TestMovesOntoAStoreThatHasRunLowOnSpaceBlockNoOtherDrain`, on the planner). Its moves still wait for space or for its drain, and can finish beside four others.
+(`TestMovesOntoAStoreThatHasRunLowOnSpaceBlockNoOtherDrain`, on the planner). Its moves wait for space or for its drain [unless they block another](bug-stuck-learner-blocked-promotion.md), and can finish beside four others.
 
 **Tests.** `TestEveryRunningMoveTakesCapacity` and `TestMovesOntoAStoreDoNotBlockItsDrain`.
 

@@ -117,6 +117,13 @@ func (p *movePlanner) isReliable(storeID uint64) bool {
 	return p.canReceive(storeID) && !p.view.stores[storeID].isCrashLooping
 }
 
+// blocksOtherMove reports whether the store has run low on space while it joins the group together with another, which waits for it.
+func (p *movePlanner) blocksOtherMove(group uint32, storeID uint64) bool {
+	voters := p.view.leaders[group].GetVoterIds()
+	joining := subtractIDs(p.view.groups[group].StoreIds, voters)
+	return len(voters) > 0 && p.view.stores[storeID].lowOnSpace && slices.Contains(joining, storeID) && slices.ContainsFunc(joining, p.canReceive)
+}
+
 func (p *movePlanner) planEvacuations() {
 	for group, placed := range p.view.groups {
 		if p.view.leaders[uint32(group)] == nil {
@@ -126,7 +133,7 @@ func (p *movePlanner) planEvacuations() {
 			store := p.view.stores[storeID]
 			isDead := p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
 			mustLeave := isDead || store.node.GetDraining()
-			if !mustLeave && !store.isCrashLooping {
+			if !mustLeave && !store.isCrashLooping && !p.blocksOtherMove(uint32(group), storeID) {
 				continue
 			}
 			target := p.selectTarget(uint32(group), storeID, p.isReliable)

@@ -51,6 +51,42 @@ func TestMovesOntoAStoreDoNotBlockItsDrain(t *testing.T) {
 	}
 }
 
+func TestMoveOntoAStoreThatIsLowOnSpaceIsRedirectedIfAnotherWaitsForIt(t *testing.T) {
+	view := buildSettledView(buildTopology(t, 1, 2, 2, 1), nil)
+	view.leaders[1].VoterIds, view.leaders[1].Settled = []uint64{101, 201, 301}, false
+	target := view.stores[102]
+	target.lowOnSpace = true
+	view.stores[102] = target
+	view.groups[1].StoreIds = []uint64{102, 201, 301}
+	require.Empty(t, planMoves(view, testReplaceAfter))
+	view.groups[1].StoreIds = []uint64{102, 202, 301}
+	require.Equal(t, []move{{1, target.node, view.stores[101].node}}, planMoves(view, testReplaceAfter))
+}
+
+func TestMissingVoterIsPromotedWhileAnotherLearnerIsBehind(t *testing.T) {
+	view := buildSettledView(buildTopology(t, 1, 2, 2, 1), nil)
+	view.groups[1].StoreIds = []uint64{102, 202, 301}
+	planStep := func(voters []uint64, caughtUpID uint64) *reconfiguration {
+		status := multiraft.Status{Group: 1, Configuration: multiraft.Configuration{Voters: voters, Learners: []uint64{102, 202}}}
+		for _, storeID := range status.Configuration.Learners {
+			status.Followers = append(status.Followers, multiraft.FollowerStatus{StoreID: storeID, IsLearner: true, CaughtUp: storeID == caughtUpID})
+		}
+		return planPromotion(status, view)
+	}
+	require.Equal(t, &reconfiguration{voters: []uint64{101, 301, 202}, learners: []uint64{102}}, planStep([]uint64{101, 301}, 202))
+	require.Nil(t, planStep([]uint64{101, 301}, 102), "zone a has a voter")
+	require.Nil(t, planStep([]uint64{101, 201, 301}, 202), "no voter is missing")
+	require.Nil(t, planStep([]uint64{301}, 202), "two voters would both be needed")
+}
+
+func TestLearnerOnAStoreThatIsLowOnSpaceDelaysNoOtherGroup(t *testing.T) {
+	view := buildSettledView(buildTopology(t, 1, 2, 1, 1), nil)
+	led := []multiraft.Status{{Followers: []multiraft.FollowerStatus{{StoreID: 102, IsLearner: true, Active: true}}}}
+	require.Equal(t, 1, countLearnerGroups(led, view))
+	view.stores[102] = storeView{stable: true, lowOnSpace: true}
+	require.Zero(t, countLearnerGroups(led, view))
+}
+
 func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
 	view, placed := buildSettledView(buildTopology(t, 1, 2, 1, 1), nil), []uint64{102, 201, 301}
 	status := multiraft.Status{

@@ -66,18 +66,45 @@ func planDemotion(configuration multiraft.Configuration, view *clusterView) *rec
 	return &reconfiguration{voters: voters, learners: configuration.Learners}
 }
 
-func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) error {
-	led := m.listLedReplicas()
-	learnerGroupCount := 0
-	for _, status := range led {
-		if slices.ContainsFunc(status.Followers, func(follower multiraft.FollowerStatus) bool { return follower.IsLearner && follower.Active }) {
-			learnerGroupCount++
+// planPromotion returns the step that gives a group its missing voter while another learner is still behind, or nil.
+func planPromotion(status multiraft.Status, view *clusterView) *reconfiguration {
+	configuration, placed := status.Configuration, view.groups[status.Group].StoreIds
+	if configuration.IsJoint() || len(configuration.Voters) != len(placed)-1 {
+		return nil
+	}
+	for _, follower := range status.Followers {
+		isInSameZone := func(voterID uint64) bool {
+			return view.stores[voterID].node.GetZone() == view.stores[follower.StoreID].node.GetZone()
+		}
+		if follower.IsLearner && follower.CaughtUp && slices.Contains(placed, follower.StoreID) && !slices.ContainsFunc(configuration.Voters, isInSameZone) {
+			promoted := []uint64{follower.StoreID}
+			return &reconfiguration{voters: slices.Concat(configuration.Voters, promoted), learners: subtractIDs(configuration.Learners, promoted)}
 		}
 	}
+	return nil
+}
+
+// countLearnerGroups leaves out a learner whose snapshot may never be stored.
+func countLearnerGroups(led []multiraft.Status, view *clusterView) (groupCount int) {
+	isCopying := func(follower multiraft.FollowerStatus) bool {
+		store := view.stores[follower.StoreID]
+		return follower.IsLearner && follower.Active && !store.lowOnSpace && !store.diskStalled
+	}
+	for _, status := range led {
+		if slices.ContainsFunc(status.Followers, isCopying) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) error {
+	led := m.listLedReplicas()
+	learnerGroupCount := countLearnerGroups(led, view)
 	var errs []error
 	for _, status := range led {
 		excludeUnfitSuccessors(view, status.Followers)
-		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds))
+		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds), planPromotion(status, view))
 		if step == nil {
 			continue
 		}
