@@ -4,13 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // loseWritesOfOneShard recovers the shard of ledgerAccount from a store that has missed write. The cluster has six stores.
@@ -69,10 +67,7 @@ func TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation(t *testing.T
 	require.NoError(t, c.KillNodes(others...))
 	c.acceptLoss(status)
 	c.startNodes(others...)
-	c.waitUntilSafeToStopAZone()
-	err := pollBriefly(func() error {
+	c.waitUntil(func() error {
 		return expectTrue(!c.checkUntilAnswered(c.operator, subject.Token).Valid, "a revoked token is valid")
 	})
-	// The placement decides whether a voter also has the other shard.
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,8 +58,14 @@ func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevoc
 	if err := s.submitLostRevocations(ctx, request, task); err != nil {
 		return nil, err
 	}
+	if request.GetComplete() {
+		s.completedMergeCount.Add(1)
+	}
 	return row, nil
 }
+
+// GetCompletedMergeCount returns how often a vault copy or an abandoned replica has sent this process its last revocation.
+func (s *Store) GetCompletedMergeCount() uint64 { return s.completedMergeCount.Load() }
 
 // lostRevocationsRequest holds revocations that a shard may have lost.
 type lostRevocationsRequest interface {
@@ -93,8 +100,19 @@ func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*lo
 	return tombstones, err
 }
 
+// ScanCommittedSharedRevocations is registry.ScanSharedRevocations on the shard's leader.
+func (s *Store) ScanCommittedSharedRevocations(ctx context.Context, shard uint32, afterTime int64, visit func(*logentry.Row) error) error {
+	if err := s.waitForCommittedEntries(ctx, shard); err != nil {
+		return err
+	}
+	return s.readView(shard, func(view *statedb.View) error { return registry.ScanSharedRevocations(view, afterTime, visit) })
+}
+
 // ScanSharedRevocations is registry.ScanSharedRevocations for every shard. An applied row has committed, so the replica need not be able to serve.
 func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visit func(*logentry.Row) error) error {
+	if afterTime == math.MaxInt64 {
+		return nil
+	}
 	if err := s.openViews.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ type Store struct {
 	authorizationFences authorizationFences
 	requestIDs          requestIDReservations
 	ledShardCount       atomic.Int32
+	// completedMergeCount is the result of GetCompletedMergeCount.
+	completedMergeCount atomic.Uint64
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.

@@ -9,6 +9,7 @@
 //     seed and receive its snapshot.
 //  5. The metadata group marks the group as recovered, and the remaining retired replicas are removed.
 //  6. Every vault copy, and every store with a saved replica, sends the shard its revocations, whenever it is reachable.
+//  7. The acceptance, and then the leader of every other shard, sends it the revocations that all shards hold.
 //
 // A shard's replica is saved before it is removed. The topology and the replicas hold all progress, so every step
 // resumes after a crash.

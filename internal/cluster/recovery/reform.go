@@ -29,6 +29,7 @@ func (m *Manager) Run(ctx context.Context) {
 	var merges sync.WaitGroup
 	defer merges.Wait()
 	merges.Go(func() { m.mergeAbandonedReplicas(ctx) })
+	merges.Go(func() { m.forwardSharedRevocations(ctx) })
 	for loggedError := ""; ; {
 		current, replaced := m.options.Topology.Watch()
 		m.logNewError(ctx, &loggedError, m.reformGroups(ctx, placement.ListGroups(current)))

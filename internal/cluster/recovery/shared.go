@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,18 @@ type sharedRevocation struct {
 	commitTime int64
 }
 
+// sharedRevocations holds the latest row of each key.
+type sharedRevocations map[string]sharedRevocation
+
+func (s sharedRevocations) addRow(row *logentry.Row) error {
+	var value logentry.RevocationRow
+	err := value.UnmarshalVT(row.GetValue())
+	if err == nil && value.GetCommitTime() > s[string(row.GetKey())].commitTime {
+		s[string(row.GetKey())] = sharedRevocation{row, value.GetCommitTime()}
+	}
+	return err
+}
+
 // mergeSharedRevocations sends each recovered shard the revocations of its missing interval that every shard holds, from the
 // replicas of stores. epochs is keyed by shard.
 func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, epochs map[uint32]uint64) error {
@@ -38,7 +51,7 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 		after, _ := registry.GetSharedLossInterval(recovery)
 		recoveries[shard], afterTime = recovery, min(afterTime, after)
 	}
-	newest := map[string]sharedRevocation{}
+	newest := sharedRevocations{}
 	for _, answer := range stores {
 		// Another store answers to the name of one that is no member.
 		if _, isMember := m.options.Topology.NodeByStoreID(answer.Node.GetStoreId()); !isMember {
@@ -49,15 +62,15 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 		}
 	}
 	for _, shard := range shards {
-		if err := m.sendSharedRevocations(ctx, shard, recoveries[shard], newest); err != nil {
+		if err := m.sendSharedRevocations(ctx, shard, epochs[shard], recoveries[shard], newest); err != nil {
 			return fmt.Errorf("shard=%d: %w", shard, err)
 		}
 	}
 	return nil
 }
 
-// readSharedRevocations adds a store's rows to newest, which keeps the latest of each key.
-func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterTime int64, newest map[string]sharedRevocation) error {
+// readSharedRevocations adds a store's rows to newest.
+func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterTime int64, newest sharedRevocations) error {
 	client, err := m.dialPeer(name)
 	if err != nil {
 		return err
@@ -73,22 +86,19 @@ func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterT
 		} else if status.Code(err) == codes.Unimplemented {
 			return errEarlierRelease
 		}
-		var value logentry.RevocationRow
-		if err := errors.Join(err, value.UnmarshalVT(row.GetValue())); err != nil {
+		if err := cmp.Or(err, newest.addRow(row)); err != nil {
 			return err
-		}
-		if value.GetCommitTime() > newest[string(row.GetKey())].commitTime {
-			newest[string(row.GetKey())] = sharedRevocation{row, value.GetCommitTime()}
 		}
 	}
 }
 
-func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, recovery *logentry.RecoveryRow, newest map[string]sharedRevocation) error {
+// sendSharedRevocations sends the rows that recovery may have lost to the shard, whose current epoch is epoch.
+func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, recovery *logentry.RecoveryRow, newest sharedRevocations) error {
 	after, through := registry.GetSharedLossInterval(recovery)
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(newest)), func(key string) bool { return newest[key].commitTime <= after || newest[key].commitTime > through })
 	// Each row may bring a tombstone.
 	for batch := range slices.Chunk(keys, registry.MaxRestoreBatchSteps/2) {
-		request := &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: recovery.GetEpoch()}
+		request := &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epoch}
 		for _, key := range batch {
 			request.Revocations, request.LatestCommitTimes = append(request.Revocations, newest[key].row), append(request.LatestCommitTimes, newest[key].commitTime)
 			if tombstone, slot := registry.BuildImpliedTombstone(newest[key].row); tombstone != nil && slot.Shard(m.options.Topology.Get().GetShardCount()) == shard {

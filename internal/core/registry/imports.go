@@ -218,6 +218,10 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 			return effect{importOutcome: outcome, uid: marker.GetAccountUid()}, err
 		}
 	}
+	// A recovery may have lost the token together with the revocation of its ID.
+	if e.isDigestRevoked(id, name) {
+		return effect{importOutcome: tessalyv1.ImportOutcome_IMPORT_OUTCOME_REVOKED}, nil
+	}
 	if account == nil {
 		return effect{}, newAccountNotFoundError(name)
 	}

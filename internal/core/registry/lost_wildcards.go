@@ -83,15 +83,17 @@ func (r *restorer) revokeWildcardMatches(names NameRange) (needsRepeat bool) {
 	}
 	count := min(len(search.pendingIDs), maxWildcardMatchesPerEntry)
 	for _, id := range search.pendingIDs[:count] {
-		switch record, firstMutation := r.getTokenRecord(id), len(r.mutations); {
-		case record == nil || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
-		case !IsUnderRevokerPrefixes(record.account, search.prefixesByDigest[id.Digest()]):
-		case !names.Contains(record.account):
+		// A deleted token is revoked too, because a restore recreates an imported one despite the wildcard ID.
+		switch account, firstMutation := r.getMarker(id).GetAccount(), len(r.mutations); {
+		case account == "" || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
+		case !IsUnderRevokerPrefixes(account, search.prefixesByDigest[id.Digest()]):
+		case !names.Contains(account):
 			search.omittedDigests[id.Digest()] = true
 		default:
 			// An imported token's own revocation preceded the wildcard's, so it was lost too.
-			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: r.Sequence, Reapplied: record.row.GetImported()})
-			r.recordOperation(record.account, firstMutation)
+			record := r.getTokenRecord(id)
+			r.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: r.Sequence, Reapplied: record != nil && record.row.GetImported()})
+			r.recordOperation(account, firstMutation)
 		}
 	}
 	search.pendingIDs = search.pendingIDs[count:]

@@ -37,9 +37,9 @@ func ScanSharedRevocations(reader Reader, afterTime int64, visit func(*logentry.
 }
 
 // GetSharedLossInterval returns the commit times (after, through] of the other shards' revocations whose part on this shard the
-// recovery may have lost.
+// recovery may have lost. The repeat of an interrupted revocation may have committed that part.
 func GetSharedLossInterval(recovery *logentry.RecoveryRow) (after, through int64) {
-	return recovery.GetMissingSince() - int64(MaxIssuanceHold), recovery.GetMissingUntil()
+	return recovery.GetMissingSince() - int64(RequestRetention), recovery.GetMissingUntil()
 }
 
 // BuildImpliedTombstone returns the tombstone of a secret whose wildcard ID row revokes under every name, and its slot. Otherwise it returns nil.
@@ -64,20 +64,20 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	if index < 0 || own.GetCommitTime() >= revocation.commitTime {
 		return new(logentry.RevocationRow), nil
 	}
+	// The replacement of a merged rotation has a sequence between the source's end and the epoch's start.
 	source := recoveries[index].GetSourceEnd()
-	if revocation.sequence = source.GetPosition().GetSequence(); source == nil {
-		revocation.sequence = recoveries[index].GetStartSequence() - 1
-	}
+	revocation.sequence = recoveries[index].GetStartSequence()
 	// Either the whole source precedes the revocation, or it ends before the shard committed its own part.
 	mayHaveOwnPart := own != nil && (own.GetCommitTime() == 0 || own.GetCommitTime() > revocation.commitTime-int64(RequestRetention))
 	isNearEnd := revocation.commitTime > source.GetCommittedTime()-int64(MaxIssuanceHold) && source.GetDivergedSequence() == 0
 	if source != nil && (revocation.commitTime > source.GetPosition().GetCommitTime() || !mayHaveOwnPart && isNearEnd) {
 		return revocation.buildRow(), nil
 	}
-	// Tokens from after the revocation are its replacements.
-	lastEarlier, _, err := findRevocationBounds(t.reader, revocation, revocation.commitTime)
-	if revocation.sequence = lastEarlier; lastEarlier <= own.GetSequence() {
+	// Tokens from after the revocation are its replacements. A restore may recreate a deleted token that precedes the first of them.
+	lastEarlier, beforeFirstLater, err := findRevocationBounds(t.reader, revocation, revocation.commitTime)
+	if hasOwnPart := own.GetCommitTime() > revocation.commitTime-int64(MaxIssuanceHold); hasOwnPart && lastEarlier <= own.GetSequence() {
 		return new(logentry.RevocationRow), err
 	}
+	revocation.sequence = max(lastEarlier, beforeFirstLater)
 	return revocation.buildRow(), err
 }

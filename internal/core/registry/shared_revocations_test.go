@@ -1,13 +1,18 @@
 package registry_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 func TestPrefixRevocationOfAnotherShardSparesItsReplacements(t *testing.T) {
@@ -44,11 +49,89 @@ func TestPrefixRevocationOfAnotherShardSparesItsReplacements(t *testing.T) {
 		f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", SourceEnd: end, MissingUntil: f.GetEnvironment().CommitTime})
 		later := f.issue("a", time.Hour)
 
-		value, err := (&logentry.RevocationRow{CommitTime: commitTime}).MarshalVT()
-		require.NoError(t, err)
-		f.mergeBoundedRevocation(&logentry.Row{Key: logentry.NameKey(logentry.KindPrefixRevocation, "a"), Value: value}, commitTime)
+		f.mergeSharedPrefix("a", commitTime)
 		for id, expected := range map[string]bool{first: true, second: test.expectsSecondRevoked, later: false} {
 			assert.Equal(t, expected, f.getToken(id).GetState() == stateRevoked, name)
 		}
 	}
+}
+
+func (f *fixture) mergeSharedPrefix(prefix string, commitTime int64) {
+	value, err := (&logentry.RevocationRow{CommitTime: commitTime}).MarshalVT()
+	require.NoError(f.t, err)
+	f.mergeBoundedRevocation(&logentry.Row{Key: logentry.NameKey(logentry.KindPrefixRevocation, prefix), Value: value}, commitTime)
+}
+
+func TestPrefixRevocationOfAnotherShardCoversAMergedReplacement(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
+	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
+	f.mergeRotations(abandoned, recovery)
+	later := f.issue("a", time.Hour)
+	f.mergeSharedPrefix("a", recovery.GetMissingUntil())
+	require.Equal(t, stateRevoked, f.getToken(replacement).GetState())
+	require.Equal(t, stateActive, f.getToken(later).GetState())
+}
+
+// The source continues for a minute after the other shard's commit, so the bound comes from the tokens' times.
+func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	deleted := f.issue("a", time.Hour)
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(deleted))
+	commitTime := f.GetEnvironment().CommitTime
+	f.advanceTime(time.Minute)
+	later := f.issue("a", time.Hour)
+	last := &logentry.Position{Sequence: f.Sequence, CommitTime: f.GetEnvironment().CommitTime}
+	recovery := &logentry.RecoveryRow{
+		AcceptedBy: "operator:root", MissingSince: last.GetCommitTime(), MissingUntil: last.GetCommitTime(),
+		SourceEnd: &logentry.HistoryEnd{Position: last, CommittedSequence: last.GetSequence(), CommittedTime: last.GetCommitTime()},
+	}
+	f.startEpoch(recovery)
+	after, _ := registry.GetSharedLossInterval(recovery)
+	require.Less(t, after, commitTime, "a repeat may have completed the revocation in the missing interval")
+	f.mergeSharedPrefix("a", commitTime)
+	require.Equal(t, stateActive, f.getToken(later).GetState())
+	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
+	f.completeJob("job", target)
+	require.Equal(t, stateRevoked, f.getToken(deleted).GetState())
+}
+
+func TestWildcardOfAnotherShardCoversImportedTokensThatHaveNoRow(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	deleted, lost := buildImportedID("deleted", "a", token.NoExpiry), buildImportedID("lost", "a", token.NoExpiry)
+	importToken := func(id token.ID) {
+		require.Equal(t, committed, f.submitImportStep(id, &tessalyv1.ImportStep{Token: &tessalyv1.ImportedToken{Account: "a"}}))
+	}
+	importToken(deleted)
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(deleted.String()))
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	for _, id := range []token.ID{deleted, lost} {
+		wildcard := buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID()), 0)
+		f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{wildcard}})
+	}
+	importToken(lost)
+	assert.Nil(t, f.getToken(lost.String()))
+	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
+	f.completeJob("job", target)
+	assert.Equal(t, stateRevoked, f.getToken(deleted.String()).GetState())
+}
+
+func TestLateRepeatOfAWildcardRenewsItsCommitTime(t *testing.T) {
+	f := newFixture(t)
+	revocation := revokeToken(token.Digest{1}.BuildWildcardID().String())
+	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revocation}})
+	f.advanceTime(time.Hour)
+	after, _ := registry.GetSharedLossInterval(&logentry.RecoveryRow{MissingSince: f.GetEnvironment().CommitTime})
+	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revocation}})
+	rowCount := 0
+	require.NoError(t, registry.ScanSharedRevocations(f, after, func(*logentry.Row) error {
+		rowCount++
+		return nil
+	}))
+	require.Equal(t, 1, rowCount)
 }

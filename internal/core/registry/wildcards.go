@@ -11,7 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// isDigestRevoked reports whether the shard may no longer create a native token with the ID on an account, by any kind of write. The
+// isDigestRevoked reports whether the shard may no longer create a token with the ID on an account, by any kind of write. The
 // gateway that revokes a wildcard ID then revokes the existing tokens by their IDs. See journal/bug-native-token-revoked-by-digest.md.
 func (t *transaction) isDigestRevoked(id token.ID, account string) bool {
 	key := logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID())
@@ -56,7 +56,9 @@ func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
 	// Another principal's repeat is written too, so that the history has each revoker.
 	key, earlier, revokerHash := logentry.IDKey(logentry.KindTokenRevocation, id), new(logentry.RevocationRow), xxhash.Sum64String(e.access.principalName)
 	e.getRow(key, earlier)
-	if merged, isMissing := e.mergeWildcardPrefixes(id, prefixes); isMissing || earlier.GetRevokerHash() != revokerHash {
+	// A late repeat may be the first to reach another shard, so its time must be within that one's GetSharedLossInterval.
+	isOutdated := earlier.GetCommitTime() < e.CommitTime-int64(RetryWindow)
+	if merged, isMissing := e.mergeWildcardPrefixes(id, prefixes); isMissing || isOutdated || earlier.GetRevokerHash() != revokerHash {
 		e.putRow(key, &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RevokerPrefixes: merged, RevokerHash: revokerHash})
 	}
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN}, nil
