@@ -33,6 +33,14 @@ func TestRecoveryReappliesNoRevocationThatAnImportHasRemoved(t *testing.T) {
 	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
 }
 
+func TestRecoveryReappliesAnUnrestrictedRevocationAfterAnImport(t *testing.T) {
+	f := newFixture(t)
+	id, sequence := f.importAfterUnauthorizedRevocation()
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", SourceEnd: new(logentry.HistoryEnd)})
+	f.mergeIDRevocation(id, sequence+1)
+	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
+}
+
 func (f *fixture) mergeIDRevocation(id token.ID, sequence uint64, revokerPrefixes ...string) {
 	value, err := (&logentry.RevocationRow{Sequence: sequence, RevokerPrefixes: revokerPrefixes}).MarshalVT()
 	require.NoError(f.t, err)

@@ -89,7 +89,7 @@ func (f *rotationFinder) isCopyOf(candidate, old *tokenRecord) bool {
 		(candidate.row.GetRevision() != candidate.row.GetCreatedSequence() || bytes.Equal(document, oldDocument))
 }
 
-// reapplyRotation does nothing unless the shard has the token, no write has made it invalid, and the replacement is unknown. That
+// reapplyRotation does nothing unless the shard has the token, no write has revoked or deleted it, and the replacement is unknown. That
 // keeps its sequence, so every later revocation of a name covers it. It reports whether it has applied the rotation.
 func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *logentry.RecoveryRow) (bool, error) {
 	oldID, oldErr := ParseTokenID("token_id", rotation.GetTokenId())
@@ -101,8 +101,9 @@ func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *loge
 	if old == nil || id.Slot() != oldID.Slot() || id.Expiry() <= r.getWatermark() || r.getMarker(id) != nil || r.isDigestRevoked(id, old.account) {
 		return false, nil
 	}
-	// The token may have expired since its rotation.
-	if findInvalidReason(r.collectTokenFacts(r.collectOwnerFacts(old.account, old.uid, r.getAccountRow(old.account)), old), 0) != tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED {
+	// The token may have expired since its rotation. A disable applies to the replacement too, and can be undone.
+	facts := r.collectTokenFacts(r.collectOwnerFacts(old.account, old.uid, r.getAccountRow(old.account)), old)
+	if facts.Account.Disabled = false; findInvalidReason(facts, 0) != tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED {
 		return false, nil
 	}
 	firstMutation, row := len(r.mutations), old.row

@@ -122,3 +122,16 @@ func TestQuarantineRefusesATokenIDThatMayPredateIt(t *testing.T) {
 		require.Equal(t, isRefused, f.evaluateOne(request).GetError() != nil, "token_generation_time=%d", generationTime)
 	}
 }
+
+func TestLostRotationStaysAtomicWhileItsAccountIsDisabled(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
+	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
+	f.write(setDisabled("a", true))
+	f.mergeRotations(abandoned, recovery)
+	require.NotEqual(t, stateActive, f.getToken(replacement).GetState())
+	f.write(setDisabled("a", false))
+	require.Equal(t, stateRevoked, f.getToken(old).GetState())
+	require.Equal(t, stateActive, f.getToken(replacement).GetState())
+}

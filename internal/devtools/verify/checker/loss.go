@@ -63,12 +63,12 @@ func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs
 	return slices.Sorted(slices.Values(tokenIDs))
 }
 
-// mayPreventRotation reports whether a later write may have disabled or deleted a rotation's token, so that only its revocation is merged.
+// mayPreventRotation reports whether a later write may have deleted a rotation's token, so that only its revocation is merged.
 func mayPreventRotation(account *partition, rotation *history.Event) bool {
 	issue := &history.Event{Start: rotation.Start, Request: history.Request{NewTokenID: rotation.Request.TokenID}}
 	evidence := findRevocations(account, acceptEvent)[rotation.Request.TokenID]
 	return slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool {
-		return change.Kind != history.RotateToken && !change.Kind.IsRevocation() && canInvalidate(change, issue) && (evidence == nil || change.Start <= evidence.End)
+		return change.Kind != history.RotateToken && change.Kind != history.UpdateAccount && !change.Kind.IsRevocation() && canInvalidate(change, issue) && (evidence == nil || change.Start <= evidence.End)
 	})
 }
 

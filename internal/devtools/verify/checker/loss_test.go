@@ -107,10 +107,10 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addCheck(400, 401, history.StateAbsent)
 		}, []string{FalseInvalid, Linearizability}},
 		"merges only the revocation of an unanswered rotation": {revokeWithoutReplacement(60), []string{Linearizability}},
-		"does so after the account's disable": {build: func(s *script) {
+		"does so after the account's disable": {func(s *script) {
 			revokeWithoutReplacement(60)(s)
 			s.add(310, 311, history.UpdateAccount, history.Request{Disable: true})
-		}},
+		}, []string{Linearizability}},
 		"loses a revocation until its store returns": {build: returnAndCheck(340)},
 		"loses a revocation of a returned store":     {returnAndCheck(400), []string{Revocation}},
 		"answers a lost request anew":                {build: repeatRevocation(150, 210)},
