@@ -22,6 +22,8 @@ const (
 	metadataFileName = "metadata-applied"
 
 	ownerFormatVersion = 1
+	// storeOwnerFormatVersion adds nothing. Earlier releases refuse it, because their stores would ignore acknowledged revocations.
+	storeOwnerFormatVersion = 2
 )
 
 // lostDiskAdvice ends an error that no restart can repair.
@@ -39,8 +41,9 @@ type directoryOwner struct {
 
 // dataDirectory is a locked data directory.
 type dataDirectory struct {
-	path string
-	lock io.Closer
+	path  string
+	lock  io.Closer
+	owner directoryOwner
 }
 
 // openDataDirectory creates and locks the directory, and rejects one that belongs to another node.
@@ -64,10 +67,7 @@ func (d *dataDirectory) locate(name string) string { return filepath.Join(d.path
 func (d *dataDirectory) claimOwnership(expected directoryOwner) error {
 	data, err := os.ReadFile(d.locate(ownerFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		if data, err = json.Marshal(expected); err != nil {
-			return err
-		}
-		return atomicfile.Write(d.locate(ownerFileName), append(data, '\n'), 0o600)
+		return d.writeOwner(expected)
 	}
 	if err != nil {
 		return err
@@ -76,11 +76,29 @@ func (d *dataDirectory) claimOwnership(expected directoryOwner) error {
 	switch err := json.Unmarshal(data, &found); {
 	case err != nil:
 		return fmt.Errorf("parse %s: %w; %s", ownerFileName, err, lostDiskAdvice)
-	case found.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("format_version=%d, expected %d", found.FormatVersion, expected.FormatVersion)
-	case found != expected:
+	case found.FormatVersion != ownerFormatVersion && found.FormatVersion != storeOwnerFormatVersion:
+		return fmt.Errorf("format_version=%d, expected %d or %d", found.FormatVersion, ownerFormatVersion, storeOwnerFormatVersion)
+	case found.ClusterID != expected.ClusterID || found.NodeName != expected.NodeName:
 		return fmt.Errorf("it belongs to node %q of cluster %q, expected node %q of cluster %q",
 			found.NodeName, found.ClusterID, expected.NodeName, expected.ClusterID)
 	}
+	d.owner = found
 	return nil
+}
+
+func (d *dataDirectory) writeOwner(owner directoryOwner) error {
+	data, err := json.Marshal(owner)
+	if err != nil {
+		return err
+	}
+	d.owner = owner
+	return atomicfile.Write(d.locate(ownerFileName), append(data, '\n'), 0o600)
+}
+
+// preventDowngrade must succeed before a store publishes its format level.
+func (d *dataDirectory) preventDowngrade() error {
+	if d.owner.FormatVersion == storeOwnerFormatVersion {
+		return nil
+	}
+	return d.writeOwner(directoryOwner{storeOwnerFormatVersion, d.owner.ClusterID, d.owner.NodeName})
 }

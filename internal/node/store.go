@@ -12,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
@@ -32,7 +33,7 @@ func (n *node) openStore() (err error) {
 	}
 	n.closers = append(n.closers, n.store.Close)
 	n.host, n.self.StoreId = n.store.Host(), n.store.ID()
-	return nil
+	return addDiskAdvice(n.directory.preventDowngrade())
 }
 
 func (n *node) runStore(ctx context.Context) error { return addDiskAdvice(n.store.Run(ctx)) }
@@ -77,6 +78,9 @@ func (n *node) buildStoreOptions() store.Options {
 			CanLead:          n.canLead,
 			IsStopping:       n.stopping.Load,
 			AllowsSeals:      func() bool { return topology.ComputeFormatLevel(n.topology.Get()) >= sealFormatLevel },
+			AreAllUpgraded: func() bool {
+				return topology.FindStoreBelowFormatLevel(n.topology.Get(), logentry.ProcessIDFormatLevel) == nil
+			},
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
 			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
 			SegmentSize:      int64(n.config.Raft.SegmentSize),

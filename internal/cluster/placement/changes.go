@@ -49,14 +49,15 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 }
 
 // checkFormatLevel refuses a node that would misread the imported tokens that the cluster may have, and a store that would
-// ignore its revocations by SHA-256.
+// ignore its revocations by SHA-256, or whose Raft calls the others would refuse.
 func checkFormatLevel(current, next *nodepb.Topology) error {
 	if expected, actual := min(topology.ComputeFormatLevel(current), logentry.AliasFormatLevel), topology.ComputeFormatLevel(next); actual < expected {
 		return apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d: upgrade it first", actual, expected)
 	}
-	const level = logentry.WildcardFormatLevel
-	if store := topology.FindStoreBelowFormatLevel(next, level); store != nil && topology.FindStoreBelowFormatLevel(current, level) == nil {
-		return apierror.New(reasonPrecondition, "store=%q has format_level=%d, expected at least %d: upgrade it first", store.GetName(), store.GetFormatLevel(), level)
+	for _, level := range []uint32{logentry.ProcessIDFormatLevel, logentry.WildcardFormatLevel} {
+		if store := topology.FindStoreBelowFormatLevel(next, level); store != nil && topology.FindStoreBelowFormatLevel(current, level) == nil {
+			return apierror.New(reasonPrecondition, "store=%q has format_level=%d, expected at least %d: upgrade it first", store.GetName(), store.GetFormatLevel(), level)
+		}
 	}
 	return nil
 }

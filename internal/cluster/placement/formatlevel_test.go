@@ -35,4 +35,13 @@ func TestStoreThatIgnoresWildcardsIsRefusedOnceAllStoresEnforceThem(t *testing.T
 	}
 	_, err := applyChange(buildSettledView(current, nil), change)
 	require.ErrorContains(t, err, "format_level=2, expected at least 3")
+
+	added.FormatLevel = 3
+	for _, node := range current.Nodes {
+		_, err := applyChange(buildSettledView(current, nil), change)
+		require.NoError(t, err)
+		node.FormatLevel = 4
+	}
+	_, err = applyChange(buildSettledView(current, nil), change)
+	require.ErrorContains(t, err, "format_level=3, expected at least 4")
 }

@@ -8,7 +8,10 @@ import (
 
 // FormatLevel counts the additions to the rows that an earlier release would misapply. Each node publishes its own in the
 // topology, and no such row is written until all have reached its level.
-const FormatLevel = IssuanceHoldFormatLevel
+const FormatLevel = ProcessIDFormatLevel
+
+// ProcessIDFormatLevel adds no row. Its stores send a process ID with each Raft call, which tells them from every earlier release.
+const ProcessIDFormatLevel = 4
 
 // IssuanceHoldFormatLevel is the first FormatLevel with KindIssuanceHolds.
 const IssuanceHoldFormatLevel = 3

@@ -73,6 +73,8 @@ type Options struct {
 	IsStopping func() bool
 	// AllowsSeals must not block. While it returns false, the store neither writes a seal nor accepts one.
 	AllowsSeals func() bool
+	// AreAllUpgraded must not block. While it is set and returns true, the store refuses the calls of an earlier release.
+	AreAllUpgraded func() bool
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
 	// leader that hands over chooses such a store only if it has no other successor.
 	IsLagging func() bool

@@ -46,6 +46,10 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.options.AuthorizeStore(ctx, header.FromStoreId); err != nil {
 		return status.Errorf(codes.PermissionDenied, "from_store_id=%016x: %v", header.FromStoreId, err)
 	}
+	// A restored machine has the earlier executable too, and as a leader would ignore acknowledged revocations.
+	if header.ProcessId == 0 && h.options.AreAllUpgraded != nil && h.options.AreAllUpgraded() {
+		return status.Errorf(codes.FailedPrecondition, "from_store_id=%016x runs an earlier release, although every store was upgraded; upgrade it again", header.FromStoreId)
+	}
 	if err := h.checkRunning(); err != nil {
 		return err
 	}
