@@ -142,14 +142,18 @@ func startFromArchive(t *testing.T, archive string) (*modelCluster, *releasedDat
 	cluster, err := devcluster.Provision(options, data.ClusterID)
 	require.NoError(t, err)
 	t.Cleanup(func() { inspectAndDestroy(t, cluster) })
+	writeArchiveFiles(t, directory, files)
+	started, err := devcluster.Up(ctx, options)
+	require.NoError(t, err)
+	return newModelCluster(&testCluster{Cluster: started, t: t, ctx: ctx}, data.Model), data
+}
+
+func writeArchiveFiles(t *testing.T, directory string, files map[string][]byte) {
 	for name, content := range files {
 		path := filepath.Join(directory, name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	started, err := devcluster.Up(ctx, options)
-	require.NoError(t, err)
-	return newModelCluster(&testCluster{Cluster: started, t: t, ctx: ctx}, data.Model), data
 }
 
 func newModelCluster(base *testCluster, model *registryModel) *modelCluster {

@@ -31,6 +31,7 @@ type shardTransfer struct {
 
 func newRecoveryApproveCommand(app *application) *cobra.Command {
 	var copyName string
+	var allowsUncheckedImage bool
 	command := &cobra.Command{
 		Use:   "approve",
 		Short: "As a vault operator, send the archived state to the shards that wait for it",
@@ -45,21 +46,22 @@ recovery that you know of. It needs only the vault profile. If it is interrupted
 				return err
 			}
 			defer client.Close()
-			return runRecoveryApprove(command.Context(), app, client)
+			return runRecoveryApprove(command.Context(), app, client, allowsUncheckedImage)
 		},
 	}
 	registerCopyFlag(command, &copyName)
+	command.Flags().BoolVar(&allowsUncheckedImage, "allow-unchecked-image", false, "send a state even if it rests on an earlier release's image that the copy has not checked")
 	return command
 }
 
-func runRecoveryApprove(ctx context.Context, app *application, client *vaultClient) error {
+func runRecoveryApprove(ctx context.Context, app *application, client *vaultClient, allowsUncheckedImage bool) error {
 	transfers, err := planTransfers(ctx, app, client)
 	if err != nil {
 		return err
 	}
 	shards, failures := map[uint32]*tessalyv1.ShardRecovery{}, map[uint32]error{}
 	for len(transfers) > 0 {
-		results, err := sendTransfers(ctx, app, client, transfers)
+		results, err := sendTransfers(ctx, app, client, transfers, allowsUncheckedImage)
 		if err != nil {
 			return err
 		}
@@ -79,7 +81,8 @@ func runRecoveryApprove(ctx context.Context, app *application, client *vaultClie
 }
 
 // sendTransfers asks for a confirmation, and returns the result of each transfer.
-func sendTransfers(ctx context.Context, app *application, client *vaultClient, transfers []shardTransfer) ([]copyResult[*tessalyv1.ShardRecovery], error) {
+func sendTransfers(ctx context.Context, app *application, client *vaultClient, transfers []shardTransfer, allowsUncheckedImage bool,
+) ([]copyResult[*tessalyv1.ShardRecovery], error) {
 	for _, transfer := range transfers {
 		app.printProgress("shard %d: started by %s on store %s; copy %s has the state of %s", transfer.Shard, transfer.StartedBy, transfer.Store,
 			transfer.sender.copies[0].name, cmp.Or(convertTimestamp(transfer.CommitTime).String(), "no time"))
@@ -94,7 +97,7 @@ func sendTransfers(ctx context.Context, app *application, client *vaultClient, t
 	sends.SetLimit(maxParallelTransfers)
 	for index, transfer := range transfers {
 		sends.Go(func() error {
-			results[index].value, results[index].err = transfer.send(ctx)
+			results[index].value, results[index].err = transfer.send(ctx, allowsUncheckedImage)
 			return nil
 		})
 	}
@@ -156,9 +159,9 @@ func openEpochs(ctx context.Context, app *application, client *vaultClient, shar
 }
 
 // send has no timeout, because the duration grows with the shard. It describes the shard after an error too.
-func (t shardTransfer) send(ctx context.Context) (*tessalyv1.ShardRecovery, error) {
+func (t shardTransfer) send(ctx context.Context, allowsUncheckedImage bool) (*tessalyv1.ShardRecovery, error) {
 	result := callVaultCopies(ctx, t.sender, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.SendShardResponse, error) {
-		return vaultv1.NewRecoveryServiceClient(connection).SendShard(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store})
+		return vaultv1.NewRecoveryServiceClient(connection).SendShard(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store, AllowUncheckedImage: allowsUncheckedImage})
 	})[0]
 	described := &tessalyv1.ShardRecovery{
 		Shard: t.Shard, Epoch: t.Epoch, StartedBy: t.StartedBy, State: tessalyv1.RecoveryState_RECOVERY_STATE_FORMING, Problem: formatError(result.err),

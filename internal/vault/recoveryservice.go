@@ -116,7 +116,7 @@ func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendSh
 		if index < 0 {
 			return nil, status.Errorf(codes.NotFound, "store=%q is neither configured nor a member", request.GetStore())
 		}
-		row, err := r.offerShard(ctx, shard, stores[index], request.GetEpoch())
+		row, err := r.offerShard(ctx, shard, stores[index], request)
 		s.logger.Warn("offered a shard to a recovery", "operator", s.getOperator(ctx), "request", request.String(), "source", row.GetSource(), "error", err)
 		if err != nil {
 			return nil, fmt.Errorf("send shard=%d to store=%s: %w", request.GetShard(), request.GetStore(), err)
@@ -128,8 +128,8 @@ func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendSh
 }
 
 // offerShard offers the shard's newest state, and sends its rows if the store asks for them.
-func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, epoch uint64) (row *logentry.RecoveryRow, err error) {
-	offer := &nodepb.ImportOffer{Shard: shard.GetNumber(), Epoch: epoch, ShardCount: shard.GetState().GetShardCount(), Head: shard.GetHead()}
+func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, store *ingest.Store, request *vaultv1.SendShardRequest) (row *logentry.RecoveryRow, err error) {
+	offer := &nodepb.ImportOffer{Shard: shard.GetNumber(), Epoch: request.GetEpoch(), ShardCount: shard.GetState().GetShardCount(), Head: shard.GetHead()}
 	if sequence := findNewestInterval(shard).LastSequence; sequence > 0 {
 		if offer.Position, err = shard.ReadPosition(ctx, sequence); err != nil {
 			return nil, err
@@ -151,6 +151,11 @@ func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, 
 	response, err := stream.Recv()
 	if err != nil || response.GetRecovery() != nil {
 		return response.GetRecovery(), err
+	}
+	// The check needs two stores with the shard's state, so waiting cannot end it.
+	if sequence := offer.GetPosition().GetSequence(); !shard.IsStateChecked(sequence) && !request.GetAllowUncheckedImage() {
+		return nil, status.Errorf(codes.FailedPrecondition, "the state at sequence=%d rests on an unchecked image of an earlier release, which is wrong if that release "+
+			"divided and joined this copy, or refilled it from such a copy; approve another copy with --copy, or accept this one with --allow-unchecked-image", sequence)
 	}
 	rows := shard.ReadRowsInKeyOrder(ctx, offer.GetPosition().GetSequence(), r.server.ingester.ListPeerReaders(shard.GetNumber())...)
 	if err := ignoreError(sendRows(rows, stream), io.EOF); err != nil {

@@ -209,11 +209,14 @@ func (x *WaitingShard) GetStateEpoch() uint64 {
 type SendShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in WaitingShard.
-	Shard         uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Store         string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Store string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
+	// Sends the state even if it rests on an earlier release's image whose check has not ended, and may be wrong.
+	// Otherwise that is FAILED_PRECONDITION, unless the store keeps its own state.
+	AllowUncheckedImage bool `protobuf:"varint,4,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SendShardRequest) Reset() {
@@ -265,6 +268,13 @@ func (x *SendShardRequest) GetStore() string {
 		return x.Store
 	}
 	return ""
+}
+
+func (x *SendShardRequest) GetAllowUncheckedImage() bool {
+	if x != nil {
+		return x.AllowUncheckedImage
+	}
+	return false
 }
 
 type SendShardResponse struct {
@@ -348,11 +358,12 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"commitTime\x12$\n" +
 	"\vstate_epoch\x18\a \x01(\x04H\x00R\n" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
-	"\f_state_epoch\"T\n" +
+	"\f_state_epoch\"\x88\x01\n" +
 	"\x10SendShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\tR\x05store\"\xad\x01\n" +
+	"\x05store\x18\x03 \x01(\tR\x05store\x122\n" +
+	"\x15allow_unchecked_image\x18\x04 \x01(\bR\x13allowUncheckedImage\"\xad\x01\n" +
 	"\x11SendShardResponse\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12?\n" +
 	"\rmissing_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fmissingSince\x12?\n" +
