@@ -74,7 +74,41 @@ func TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived(t *testing.T) {
 	c.startNodes("c1")
 	c.waitUntilSafeToStopAZone()
 
-	for _, target := range []time.Time{backlog.CommitTime, unopened.CommitTime} {
+	c.waitUntilRestorable(backlog.CommitTime, unopened.CommitTime)
+	c.requireRestoredVersion(backlog.CommitTime, "in the backlog")
+	c.requireRestoredVersion(unopened.CommitTime, "second epoch")
+	c.runVaultCommand(exitSuccess, "verify")
+}
+
+func TestTwoEpochsOfAVaultOutageBecomeRestorableWhenTheirSourceReturns(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	c.waitForArchive(c.createAccountWithToken(versionedAccount).CommitTime)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	c.writeVersion("first epoch")
+	c.replaceDisks("a1", "b1")
+	c.waitUntilLost(1)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
+	status := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+	c.liveRunner.runRecoveryCommand(exitSuccess, "accept", "--without-vault", "--missing-since", formatTime(status.MissingSince))
+	c.waitUntilSafeToStopAZone()
+	second := c.writeVersion("second epoch")
+	c.writeVersion("last of the second epoch")
+	require.NoError(t, errors.Join(c.KillNodes("b1", "c1"), c.ClearRuntimeDirectory("b1")))
+	c.startNodes("b1")
+	c.trustOneShard("--without-vault")
+	third := c.writeVersion("third epoch")
+	c.writeVersion("last")
+	c.requireForkUntilAnEpochIsOpened(third.CommitTime)
+	c.startNodes("c1")
+	c.waitUntilSafeToStopAZone()
+
+	c.waitUntilRestorable(second.CommitTime, third.CommitTime)
+	c.requireRestoredVersion(second.CommitTime, "second epoch")
+	c.requireRestoredVersion(third.CommitTime, "third epoch")
+}
+
+func (c *restoreCluster) waitUntilRestorable(targets ...time.Time) {
+	for _, target := range targets {
 		c.waitForCopies(func(status copyReport) error {
 			hasTarget := func(interval intervalReport) bool {
 				return !target.Before(interval.Start) && !target.After(interval.End)
@@ -82,7 +116,4 @@ func TestBacklogOfAStoreThatReturnsAfterTheEpochOpenedIsArchived(t *testing.T) {
 			return expectTrue(slices.ContainsFunc(status.RestorableIntervals, hasTarget), "expected %s to be restorable", target)
 		})
 	}
-	c.requireRestoredVersion(backlog.CommitTime, "in the backlog")
-	c.requireRestoredVersion(unopened.CommitTime, "second epoch")
-	c.runVaultCommand(exitSuccess, "verify")
 }

@@ -1,7 +1,9 @@
 package vault_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -46,4 +48,36 @@ func TestEntriesBeforeAnEpochAreAGapAlthoughNoStoreHasTheLastOne(t *testing.T) {
 			assert.False(t, gap.GetShard() == 0 && gap.GetFirstSequence() <= source.GetPosition().GetSequence(), "gap=%v", gap)
 		}
 	})
+}
+
+func TestCrashAfterTheImageOfAnEpochLosesNoEntriesThatTheStoresHave(t *testing.T) {
+	for _, archivedCount := range []uint64{10, 20} {
+		t.Run(fmt.Sprint("archived_count=", archivedCount), func(t *testing.T) {
+			h := prepareHarness(t, testShardCount, "a1")
+			h.write(20)
+			source := new(logentry.HistoryEnd)
+			h.cluster.UseLog(0, func(log *historytest.Log) { source.Position = log.GetHead() })
+			value, err := (&logentry.RecoveryRow{Epoch: 7, StartSequence: 21, SourceEnd: source}).MarshalVT()
+			require.NoError(t, err)
+			h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
+			h.write(10)
+
+			archive := h.openArchive("a1")
+			require.NoError(t, archive.Initialize(t.Context(), historytest.ClusterID, testShardCount))
+			h.cluster.UseLog(0, func(log *historytest.Log) {
+				shard := archive.ListShards()[0]
+				require.NoError(t, shard.Append(t.Context(), log.Entries[:archivedCount]))
+				require.NoError(t, shard.OpenEpoch(t.Context(), "operator"))
+				require.NoError(t, shard.AddHeadImage(t.Context(), historytest.NewCheckedImage(log.GetHead(), func(yield func([]*logentry.Row, error) bool) {
+					yield(log.ComputeRows(log.GetHead().GetSequence()), nil)
+				})))
+			})
+			require.NoError(t, archive.Close())
+
+			h.start("a1")
+			h.write(1)
+			require.Eventually(t, func() bool { return h.cluster.GetAcknowledged("a", "a", 0) > archivedCount }, waitTimeout, 10*time.Millisecond)
+			require.Empty(t, h.openFirstShard("a1").ListGaps())
+		})
+	}
 }

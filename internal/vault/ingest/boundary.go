@@ -11,24 +11,19 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
-// takeEpochImage starts an epoch with the image that take may add. The shard acknowledges nothing until it has also taken the entries
-// before that image, which the stores would otherwise discard.
-func (f *follower) takeEpochImage(ctx context.Context, take func(context.Context) error) error {
-	f.isCrossingEpoch.Store(true)
-	defer f.isCrossingEpoch.Store(false)
-	before := f.shard.GetHead().GetSequence()
-	if err := take(ctx); err != nil || f.shard.GetHead().GetSequence() == before {
-		return err
-	}
-	gaps := f.shard.ListGaps()
-	if len(gaps) == 0 {
-		return nil
-	}
-	return f.narrowEpochBoundary(ctx, gaps[len(gaps)-1])
+// isBoundaryAtHead reports whether gap ends with an epoch's image that no entry follows yet. The shard then acknowledges nothing,
+// because the stores would discard the entries that narrowEpochBoundary has yet to take. The signed state decides, so a crash skips nothing.
+func isBoundaryAtHead(gap history.Gap, head uint64) bool {
+	return gap.EpochBoundary && !gap.MayHoldEpochs && gap.Last.GetSequence() == head
 }
 
-func (g *Ingester) isCrossingEpoch(shard *history.Shard) bool {
-	return slices.ContainsFunc(g.listFollowers(), func(f *follower) bool { return f.shard == shard && f.isCrossingEpoch.Load() })
+// narrowBoundaryAtHead must precede each attempt to extend the head.
+func (f *follower) narrowBoundaryAtHead(ctx context.Context) error {
+	head := f.shard.GetHead().GetSequence()
+	if gaps := f.shard.ListGaps(); len(gaps) > 0 && isBoundaryAtHead(gaps[len(gaps)-1], head) && f.shard.IsRestorable(head) {
+		return f.narrowEpochBoundary(ctx, gaps[len(gaps)-1])
+	}
+	return nil
 }
 
 // narrowEpochBoundary takes the entries that lead to the image after a boundary, and to the source of each recovery inside it,
@@ -44,10 +39,12 @@ func (f *follower) narrowEpochBoundary(ctx context.Context, boundary history.Gap
 			ends = append(ends, source)
 		}
 	}
-	if len(ends) == 0 {
+	after := boundary.After.GetSequence()
+	// An interrupted call may have reached the source, but not the entries between the epoch's start and the image.
+	lacksFirstEntries := after > 0 && latest.GetSourceEnd().GetPosition().GetSequence() == after && latest.GetStartSequence() < boundary.Last.GetSequence()
+	if len(ends) == 0 && !lacksFirstEntries {
 		return nil
 	}
-	after := boundary.After.GetSequence()
 	for _, end := range append(ends, boundary.Last) {
 		if err := f.backfillThrough(ctx, after, end); err != nil {
 			return err
@@ -85,16 +82,25 @@ func (f *follower) backfillThrough(ctx context.Context, afterSequence uint64, en
 	return nil
 }
 
-// deriveEpochImage gives an epoch's first entries, which end before sequence, an image once the archive has their source.
-func (f *follower) deriveEpochImage(ctx context.Context, start *logentry.Position, sequence uint64) (isAdded bool, err error) {
-	if !f.shard.IsRestorable(sequence) {
-		return false, nil
+// deriveEpochImage gives the entries after start an image, if an epoch starts there and the archive has its source. They
+// may have no restorable state, so the recovery is looked up in the later ones.
+func (f *follower) deriveEpochImage(ctx context.Context, start *logentry.Position) (isAdded bool, err error) {
+	for _, interval := range f.shard.ListIntervals() {
+		if interval.FirstSequence <= start.GetSequence() {
+			continue
+		}
+		latest, err := f.shard.ReadRecovery(ctx, interval.FirstSequence)
+		if err != nil {
+			return false, err
+		}
+		recoveries := registry.ListRecoveries(latest)
+		index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return recovery.GetStartSequence() == start.GetSequence() })
+		if index >= 0 && f.hasSource(ctx, recoveries[index]) {
+			// As in addMissingBase, an unchecked source may give the image that was just discarded.
+			if image := f.readEpochImage(ctx, recoveries[:index+1]); image.Checked || !f.hasDiscardedBase.Load() {
+				return true, f.shard.AddImage(ctx, image)
+			}
+		}
 	}
-	latest, err := f.shard.ReadRecovery(ctx, sequence)
-	recoveries := registry.ListRecoveries(latest)
-	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return recovery.GetStartSequence() == start.GetSequence() })
-	if err != nil || index < 0 || !f.hasSource(ctx, recoveries[index]) {
-		return false, err
-	}
-	return true, f.shard.AddImage(ctx, f.readEpochImage(ctx, recoveries[:index+1]))
+	return false, nil
 }

@@ -25,7 +25,7 @@ func (f *follower) crossEpochBoundary(ctx context.Context) error {
 	recoveries := registry.ListRecoveries(latest)
 	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return f.canDeriveEpoch(ctx, recovery) })
 	if index < 0 {
-		return f.takeEpochImage(ctx, f.takeStoreImage)
+		return f.takeStoreImage(ctx)
 	}
 	operator, recovery := f.shard.GetState().GetPendingEpoch().GetOperator(), recoveries[index]
 	if err := f.shard.AddHeadImage(ctx, f.readEpochImage(ctx, recoveries[:index+1])); err != nil {

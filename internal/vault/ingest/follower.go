@@ -31,8 +31,6 @@ type follower struct {
 	epochs     knownEpochs
 	// forkedSequence is the last head that a leader's position has contradicted, or zero.
 	forkedSequence atomic.Uint64
-	// isCrossingEpoch is set during takeEpochImage.
-	isCrossingEpoch atomic.Bool
 	// nextPermanentRetry and lastGapCount belong to the repair task.
 	nextPermanentRetry time.Duration
 	lastGapCount       int
@@ -75,6 +73,9 @@ func (f *follower) run(ctx context.Context) {
 // advanceHead follows the first source that has the next entry, for as long as that works. If the stores have
 // truncated the entry and no reachable copy has it, it takes an image, which leaves a gap.
 func (f *follower) advanceHead(ctx context.Context) error {
+	if err := f.narrowBoundaryAtHead(ctx); err != nil {
+		return err
+	}
 	if f.isImageRequested() {
 		return f.takeImage(ctx)
 	}
@@ -120,11 +121,7 @@ func (f *follower) skipTruncatedEntries(ctx context.Context) error {
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
 	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
-	added := false
-	if err := f.takeEpochImage(ctx, func(ctx context.Context) (err error) {
-		added, _, err = f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage)
-		return err
-	}); added || err != nil {
+	if added, _, err := f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage); added || err != nil {
 		return err
 	}
 	if f.shard.GetState().GetHeadForked() {

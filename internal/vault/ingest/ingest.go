@@ -181,12 +181,15 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		heads[shard.GetNumber()] = shard.GetHead()
 		// A sequence of another history would let the stores truncate entries that no copy has.
 		state, replica := shard.GetState(), replicas[shard.GetNumber()]
-		if state.GetHeadForked() || state.GetPendingEpoch() != nil || g.isCrossingEpoch(shard) || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
+		if state.GetHeadForked() || state.GetPendingEpoch() != nil || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
 			continue
 		}
 		// The head is read before the gaps, so none below it is missed.
-		sequence := shard.GetHead().GetSequence()
-		for _, gap := range shard.ListGaps() {
+		sequence, gaps := shard.GetHead().GetSequence(), shard.ListGaps()
+		if slices.ContainsFunc(gaps, func(gap history.Gap) bool { return isBoundaryAtHead(gap, sequence) }) {
+			continue
+		}
+		for _, gap := range gaps {
 			if !gap.Permanent && replica.GetFirstSequence() <= gap.Last.GetSequence() {
 				sequence = min(sequence, gap.After.GetSequence())
 			}

@@ -48,7 +48,7 @@ func (f *follower) repair(ctx context.Context) error {
 	}
 	for _, extent := range f.shard.ListUnbasedExtents() {
 		last := extent.GetLast().GetSequence()
-		if isAdded, err := f.deriveEpochImage(ctx, extent.GetAfter(), last); isAdded || err != nil {
+		if isAdded, err := f.deriveEpochImage(ctx, extent.GetAfter()); isAdded || err != nil {
 			return err
 		}
 		if f.shard.IsRestorable(last) {
