@@ -17,10 +17,10 @@ and a restore deleted 24 of 40 accounts with exit code 0.
 - A gap keeps an image from being compared with the stores. Every write gives an account or token a new revision, so the rows with an older revision must still be as the image has them.
   That finds missing and outdated rows, but not surplus ones, so such an image is never signed.
 
-**Not chosen.** Refusing all history before a gap would have ended restores across every recovery from before the upgrade. A recovery's `missing_since` does not prove that its epoch continues an image, since two histories can cover the same time.
+**Not chosen.** Refusing all history before a gap would have ended restores across every recovery from before the upgrade. A recovery's `missing_since` does not prove that its epoch continues an image, since two histories can cover the same time. It was [later used](bug-wrong-image-before-a-recovery.md) nevertheless.
 
-**Not fixable.** If every wrong row was overwritten, and no reachable copy has another state, all machines hold the same bytes as after a history in which the image was right.
-`TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince` is expected to fail. A rebuild has no stores to compare with, and takes an unchecked state.
+**Not fixable.** If every wrong row was overwritten [without contradicting the image](bug-overwritten-rows-hid-a-wrong-image.md), and no reachable copy has another state, all machines hold the same bytes as after a history in which the image was right.
+`TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince` is expected to fail. A rebuild has no stores to compare with, so it [refuses an unchecked state](bug-rebuild-took-an-unchecked-image.md).
 
 **Tests.** `TestWrongImageIsNotConfirmedByACopyOfItself`, `TestImageServesNoRestoreBeforeItsCheck`, `TestWrongImageBeforeAGapIsFoundByTheRevisionsAfterIt`, `TestImageThatAnotherCopyContradictsServesNoRestore`, and `history/baseimage_test.go`.
 

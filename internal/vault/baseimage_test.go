@@ -35,7 +35,8 @@ func (h *harness) readNewestManifest(name string) (*vaultpb.Manifest, string) {
 	return manifest, paths[len(paths)-1]
 }
 
-// writeFirstImage gives a node that has never run an image of shard 0's head. extraRows replace the rows with their keys.
+// writeFirstImage gives a node that has never run an image of shard 0's head. extraRows replace the rows with their keys,
+// and one without a value removes its row.
 func (h *harness) writeFirstImage(name string, extraRows []*logentry.Row) {
 	archive := h.openArchive(name)
 	require.NoError(h, archive.Initialize(h.Context(), historytest.ClusterID, testShardCount))
@@ -43,7 +44,7 @@ func (h *harness) writeFirstImage(name string, extraRows []*logentry.Row) {
 		require.NoError(h, archive.ListShards()[0].AddHeadImage(h.Context(), historytest.NewCheckedImage(log.GetHead(), func(yield func([]*logentry.Row, error) bool) {
 			yield(append(slices.DeleteFunc(log.ComputeRows(log.GetHead().GetSequence()), func(row *logentry.Row) bool {
 				return slices.ContainsFunc(extraRows, func(extra *logentry.Row) bool { return bytes.Equal(extra.GetKey(), row.GetKey()) })
-			}), extraRows...), nil)
+			}), slices.DeleteFunc(slices.Clone(extraRows), func(extra *logentry.Row) bool { return extra.GetValue() == nil })...), nil)
 		})))
 	})
 	require.NoError(h, archive.Close())
@@ -244,4 +245,33 @@ func TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince(t *testing.T) {
 	_, isFound, err := h.openFirstShard("a1").GetVersion(t.Context(), plantedKey, 40)
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.False(expected, isFound) })
+}
+
+func TestOnlyCopyFindsAMissingAccountThatWasUpdatedSince(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	missing := h.putAccount("missing", 1)
+	h.write(39)
+	h.writeUncheckedBase("a1", &logentry.Row{Key: missing.GetKey()})
+	h.clock.Advance(time.Second)
+	h.cluster.UseLog(0, func(log *historytest.Log) {
+		log.Add(&logentry.Entry{
+			CommitTime: h.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{{Key: missing.GetKey(), Value: missing.GetValue()}},
+			Operations: []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, Name: "missing", MutationCount: 1}},
+		})
+	})
+	h.start("a1")
+	h.waitUntilImagesAreChecked("a1")
+	require.False(t, h.openFirstShard("a1").IsRestorable(40), "a restore to sequence=40 would delete the account")
+}
+
+func TestCheckThatKeepsWaitingRaisesAnAlarm(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.write(40)
+	h.writeUncheckedBase("a1")
+	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
+	h.start("a1")
+	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		h.clock.Advance(time.Minute)
+		assert.Contains(t, fmt.Sprint(status.GetAlarms()), "waits for two stores")
+	})
 }

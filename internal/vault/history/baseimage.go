@@ -56,6 +56,11 @@ type UncheckedBase struct {
 // GetSequence returns the image's sequence.
 func (b UncheckedBase) GetSequence() uint64 { return b.Image.GetPosition().GetSequence() }
 
+// HasSameReferences reports whether the same entries and checked image follow both. It is false for the zero value.
+func (b UncheckedBase) HasSameReferences(other UncheckedBase) bool {
+	return b.LastSequence == other.LastSequence && b.CheckedSequence == other.CheckedSequence && b.ReachesHead == other.ReachesHead
+}
+
 // selectState returns the state at sequence according to the image and the entries alone.
 func (b UncheckedBase) selectState(sequence uint64) snapshot {
 	return snapshot{base: b.GetSequence(), sequence: sequence, imageID: b.Image.GetId()}

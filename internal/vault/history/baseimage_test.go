@@ -46,8 +46,8 @@ func TestDisputedHistoryExpiresAfterAnImageOfAConfirmedState(t *testing.T) {
 }
 
 func TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage(t *testing.T) {
-	for _, hasLaterWrite := range []bool{false, true} {
-		t.Run(fmt.Sprint("has_later_write=", hasLaterWrite), func(t *testing.T) {
+	for _, scenario := range []struct{ hasLaterWrite, isLossless bool }{{false, false}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
 			f := newFixture(t, 1)
 			putRow := func(key []byte, row interface{ MarshalVT() ([]byte, error) }) []byte {
 				value, err := row.MarshalVT()
@@ -57,14 +57,78 @@ func TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage(t *testing.T) {
 			putRow(logentry.NameKey(logentry.KindAccount, "missing"), &logentry.AccountRow{Revision: 1})
 			require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce([]*logentry.Row{})}))
 			var expected error
-			if hasLaterWrite {
+			recovery := &logentry.RecoveryRow{Epoch: 1, StartSequence: 2, MissingSince: f.log.GetHead().GetCommitTime() - 1}
+			if scenario.isLossless {
+				expected, recovery.MissingSince = history.ErrImageDiffers, f.log.GetHead().GetCommitTime()
+			}
+			if scenario.hasLaterWrite {
 				expected = history.ErrImageDiffers
 				require.NoError(t, f.shard.Append(t.Context(), [][]byte{putRow(logentry.NameKey(logentry.KindAccount, "later"), &logentry.AccountRow{Revision: 2})}))
 			}
-			putRow(logentry.SingletonKey(logentry.KindRecovery), &logentry.RecoveryRow{Epoch: 1, StartSequence: 2})
+			putRow(logentry.SingletonKey(logentry.KindRecovery), recovery)
 			require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
 			f.skip(0)
 			require.ErrorIs(t, f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence()), expected)
 		})
+	}
+}
+
+// An earlier release has taken stores that returned to a backup for a gap.
+func TestRevisionsOfARolledBackStateDiscardNoImage(t *testing.T) {
+	f := newFixture(t, 1)
+	putAccount := func(revision uint64) {
+		value, err := (&logentry.AccountRow{Revision: revision}).MarshalVT()
+		require.NoError(t, err)
+		f.log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{{Key: logentry.NameKey(logentry.KindAccount, "updated"), Value: value}}})
+	}
+	putAccount(1)
+	putAccount(2)
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce(f.log.ComputeRows(2))}))
+	putAccount(1)
+	f.skip(0)
+	require.NoError(t, f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence()))
+}
+
+func TestFirstLaterWriteContradictsAnImage(t *testing.T) {
+	const (
+		create = logentry.OperationType_OPERATION_TYPE_CREATE_ACCOUNT
+		update = logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT
+		remove = logentry.OperationType_OPERATION_TYPE_DELETE_ACCOUNT
+	)
+	key := logentry.NameKey(logentry.KindAccount, "subject")
+	for _, scenario := range []struct {
+		isInImage bool
+		entries   [][]logentry.OperationType
+		expected  error
+	}{
+		{false, [][]logentry.OperationType{{update}}, history.ErrImageDiffers},
+		{false, [][]logentry.OperationType{{remove}, {create}}, history.ErrImageDiffers},
+		{true, [][]logentry.OperationType{{create}, {update}}, history.ErrImageDiffers},
+		{false, [][]logentry.OperationType{{create}, {update}, {remove}}, nil},
+		{false, [][]logentry.OperationType{{create, update}}, nil},
+		{false, [][]logentry.OperationType{{create, remove}}, nil},
+		{false, [][]logentry.OperationType{{logentry.OperationType_OPERATION_TYPE_RESTORE}, {update}}, nil},
+		{true, [][]logentry.OperationType{{remove, create}}, nil},
+		{true, [][]logentry.OperationType{{remove}, {create}}, nil},
+	} {
+		f := newFixture(t, 1)
+		f.log.Add(new(logentry.Entry))
+		var rows []*logentry.Row
+		if scenario.isInImage {
+			rows = append(rows, &logentry.Row{Key: key, Value: []byte{1}})
+		}
+		require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce(rows)}))
+		for _, operations := range scenario.entries {
+			entry := new(logentry.Entry)
+			for _, operation := range operations {
+				mutation := &logentry.Mutation{Key: key, Value: []byte{2}}
+				if operation == remove {
+					mutation = &logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: key}
+				}
+				entry.Mutations, entry.Operations = append(entry.Mutations, mutation), append(entry.Operations, &logentry.OperationRecord{Type: operation, MutationCount: 1})
+			}
+			require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
+		}
+		require.ErrorIs(t, f.shard.CompareBaseWithWrites(t.Context(), f.shard.ListUncheckedBases()[0]), scenario.expected, "scenario=%v", scenario)
 	}
 }

@@ -4,22 +4,26 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // CompareBaseRevisions compares base with the state at laterSequence, from which a gap separates it. It returns
 // ErrImageDiffers if base lacks the value of an account or token whose revision there is not above base's sequence.
 //
-// A later epoch may continue from a state before base. So across epochs, a difference counts only if that state also has a
-// row exactly as an entry after base wrote it.
+// A later epoch may continue from a state before base. So a difference counts only if no recovery has lost base, or if that
+// state also has a row exactly as an entry after base wrote it. An earlier release could take stores that had returned to a
+// backup for a gap, without an epoch. So none counts if that state has an older revision than base, which no wrong image causes.
 func (r *Reader) CompareBaseRevisions(ctx context.Context, base UncheckedBase, laterSequence uint64) error {
-	recovery, err := r.ReadRecovery(ctx, laterSequence)
+	continuesBase, err := r.isKeptByLaterEpochs(ctx, base)
 	if err != nil {
 		return err
 	}
-	continuesBase := max(recovery.GetStartSequence(), r.GetEpochStart()) <= base.GetSequence()
 	var differingKey []byte
+	isRolledBack := false
 	start, end := r.encodeNameBounds(tableAccountVersions, NameRange{})
 	err = r.scanRows(ctx, start, end, []uint64{laterSequence}, func(c *cursor, snapshots []snapshot) error {
 		expected, err := c.readSnapshot(snapshots[0])
@@ -31,14 +35,38 @@ func (r *Reader) CompareBaseRevisions(ctx context.Context, base UncheckedBase, l
 		if isIdentical := (&Change{Before: expected, After: actual}).IsIdentical(); revision > base.GetSequence() {
 			continuesBase = continuesBase || isIdentical
 		} else if !isIdentical {
-			differingKey = expected.Key
+			differingKey, isRolledBack = expected.Key, isRolledBack || decodeRevision(actual) > revision
 		}
 		return err
 	})
-	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && continuesBase && differingKey != nil {
+	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && continuesBase && !isRolledBack && differingKey != nil {
 		return fmt.Errorf("%w: key=%x sequence=%d", ErrImageDiffers, differingKey, laterSequence)
 	}
 	return err
+}
+
+// isKeptByLaterEpochs reports whether each archived epoch after base comes from recoveries whose missing intervals start after it.
+// An earlier release's recovery row lists no earlier ones, so each epoch's own row is read.
+func (r *Reader) isKeptByLaterEpochs(ctx context.Context, base UncheckedBase) (bool, error) {
+	for _, interval := range r.ListIntervals() {
+		if interval.FirstSequence <= base.LastSequence {
+			continue
+		}
+		latest, err := r.ReadRecovery(ctx, interval.FirstSequence)
+		if err != nil {
+			return false, err
+		}
+		hasLostBase := func(recovery *logentry.RecoveryRow) bool {
+			return recovery.GetStartSequence() > base.GetSequence() && recovery.GetMissingSince() < base.Image.GetPosition().GetCommitTime()
+		}
+		lacksRecovery := func(epoch *vaultpb.Epoch) bool {
+			return latest.GetStartSequence() <= base.GetSequence() && base.GetSequence() < epoch.GetSequence() && epoch.GetSequence() <= interval.LastSequence
+		}
+		if slices.ContainsFunc(registry.ListRecoveries(latest), hasLostBase) || slices.ContainsFunc(r.GetState().GetEpochs(), lacksRecovery) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // decodeRevision returns zero unless version is a valid account or token row.

@@ -20,15 +20,19 @@ const (
 	absentPeerTimeout = time.Hour
 	// checkBackoffFactor is the ratio of the delay after an attempt to that attempt's duration.
 	checkBackoffFactor = 10
+	// postponedCheckTimeout is how long after its start a check may be postponed without an alarm.
+	postponedCheckTimeout = 10 * time.Minute
 )
 
-// errCheckPostponed ends an attempt that has found nothing, and raises no alarm.
-var errCheckPostponed = errors.New("the check waits for the stores or their entries")
+// errCheckPostponed ends an attempt that has found nothing.
+var errCheckPostponed = errors.New("the check of an earlier release's image waits for two stores that agree, or for their entries; restores that need it are refused")
 
 // baseCheck is the progress of one image's check. Its times are monotonic.
 type baseCheck struct {
 	startTime, retryTime time.Duration
 	verdict              history.BaseVerdict
+	// comparedBase is the argument of the last comparison with the references that has found no difference.
+	comparedBase history.UncheckedBase
 	// peerDiffers has, by name, the last result of each node that has answered.
 	peerDiffers map[string]bool
 	err         error
@@ -44,11 +48,11 @@ func (f *follower) checkBaseImages(ctx context.Context) error {
 			f.baseChecks[base.Image.GetId()] = check
 		}
 		if startTime >= check.retryTime {
-			if check.err = f.judgeBaseImage(ctx, base, check); errors.Is(check.err, errCheckPostponed) {
-				check.err = nil
-			} else {
+			if check.err = f.judgeBaseImage(ctx, base, check); !errors.Is(check.err, errCheckPostponed) {
 				now := f.options.Clock.Monotonic()
 				check.retryTime = now + min(checkBackoffFactor*(now-startTime), maintenancePeriod*f.options.FlushInterval)
+			} else if startTime < check.startTime+postponedCheckTimeout {
+				check.err = nil
 			}
 		}
 		errs = append(errs, check.err)
@@ -59,8 +63,12 @@ func (f *follower) checkBaseImages(ctx context.Context) error {
 // judgeBaseImage signs or discards an image only after a comparison with a state that does not depend on an earlier
 // release's image. Another copy can only contradict it, because either copy may have been refilled from a wrong one.
 func (f *follower) judgeBaseImage(ctx context.Context, base history.UncheckedBase, check *baseCheck) error {
-	if check.verdict.ConfirmedSequence == 0 {
+	// An image before a gap is never confirmed. Another comparison can show more only if its extent has changed.
+	if check.verdict.ConfirmedSequence == 0 && !base.HasSameReferences(check.comparedBase) {
 		sequence, err := f.compareBaseWithReference(ctx, base)
+		if err == nil {
+			err = f.shard.CompareBaseWithWrites(ctx, base)
+		}
 		if errors.Is(err, history.ErrImageDiffers) {
 			f.options.Logger.Error("discarding a wrong image", "shard", f.shard.GetNumber(), "sequence", base.GetSequence(), "error", err)
 			f.hasDiscardedBase.Store(true)
@@ -68,7 +76,7 @@ func (f *follower) judgeBaseImage(ctx context.Context, base history.UncheckedBas
 		} else if err != nil {
 			return err
 		}
-		check.verdict.ConfirmedSequence = sequence
+		check.verdict.ConfirmedSequence, check.comparedBase = sequence, base
 	}
 	allAnswered := f.compareBaseWithPeers(ctx, base, check)
 	if f.shard.SetBaseVerdict(base.Image, check.verdict); len(check.verdict.DifferingNodes) > 0 {
