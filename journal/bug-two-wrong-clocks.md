@@ -56,8 +56,8 @@ That was not built: it would not show a slower drift or a hypervisor's, and no t
 
 ## Tests that changed
 
-Two zones no longer move commit times ahead, so `TestRestoreIsRefusedWhereAllZonesHadWrongClocks` steps three. The test of twenty days steps the vault and then each store by a day, and the entries of those moments
-are now rightly reported as a day early, so it accepts the commit times. `TestAgreedTimeTellsOneWrongClockFromTwo` has the sequences of steps and restarts.
+Two zones no longer move commit times ahead, so `TestRestoreIsRefusedWhereAllZonesHadWrongClocks` steps three. The test of twenty days stepped the vault and then each store by a day, and the entries of those moments
+were rightly reported as a day early. For a time it accepted all commit times, which would have hidden a false mismatch. Now each day passes while the stores are down, and it again requires one unbroken interval. `TestAgreedTimeTellsOneWrongClockFromTwo` has the sequences of steps and restarts.
 
 ## Cost
 

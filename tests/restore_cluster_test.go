@@ -33,6 +33,8 @@ type restoreCluster struct {
 
 	// clockStepCount grows when setLiveClockOffset starts and when it ends, so it is odd during a step.
 	clockStepCount atomic.Int64
+	// backgroundWriteMutex is held during each background write, so a test can suspend them.
+	backgroundWriteMutex sync.Mutex
 
 	mutex          sync.Mutex
 	revokedSecrets []string
@@ -116,6 +118,8 @@ func (c *restoreCluster) startBackgroundLoad() {
 // createBackgroundAccount accepts one failure: a clock step between two attempts expires the request ID, so the second
 // attempt finds the account that the first has created.
 func (c *restoreCluster) createBackgroundAccount(ctx context.Context, name string) error {
+	c.backgroundWriteMutex.Lock()
+	defer c.backgroundWriteMutex.Unlock()
 	initialCount := c.clockStepCount.Load()
 	_, err := c.operator.Write(ctx, client.CreateAccount{Name: name})
 	if overlapsStep := initialCount%2 == 1 || c.clockStepCount.Load() != initialCount; overlapsStep && client.ReasonOf(err) == client.ReasonAlreadyExists {

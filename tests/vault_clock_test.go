@@ -51,6 +51,23 @@ func startAgingCluster(t *testing.T) *agingCluster {
 	return c
 }
 
+// skipDay lets a day pass while no store runs. Running stores would get the new time one after another, and the
+// vault would rightly dispute the commit times in between.
+func (c *agingCluster) skipDay() {
+	c.backgroundWriteMutex.Lock()
+	defer c.backgroundWriteMutex.Unlock()
+	c.waitForArchive(time.Now().Add(c.elapsed))
+	stores := c.listGateways()
+	require.NoError(c.t, c.KillNodes(stores...))
+	c.elapsed += day
+	c.stepVaultClock(0)
+	for _, name := range stores {
+		require.NoError(c.t, c.SetStartClockOffset(name, c.elapsed))
+	}
+	c.startNodes(stores...)
+	require.NoError(c.t, c.WaitUntilReady(c.ctx))
+}
+
 // stepVaultClock makes the vault's wall clock differ by step from the time that has elapsed.
 func (c *agingCluster) stepVaultClock(step time.Duration) {
 	require.NoError(c.t, config.Write(c.clockFile, &vault.ClockOffsets{Elapsed: config.Duration{Duration: c.elapsed}, StepSeconds: int64(step.Seconds())}))
@@ -106,9 +123,7 @@ func formatDailyName(index int) string {
 func (c *agingCluster) generateHistory() (documents [historyDayCount + 1][dailyAccountCount][]byte) {
 	c.writeInBulk(dailyAccountCount, func(index int) client.Operation { return client.CreateAccount{Name: formatDailyName(index)} })
 	for dayIndex := 1; dayIndex <= historyDayCount; dayIndex++ {
-		c.elapsed += day
-		c.stepVaultClock(0)
-		c.setLiveClockOffset(c.elapsed)
+		c.skipDay()
 		c.writeInBulk(dailyAccountCount, func(index int) client.Operation {
 			documents[dayIndex][index] = generateDocument(dailyDocumentBytes)
 			return client.UpdateAccount{Name: formatDailyName(index), Document: &documents[dayIndex][index]}
@@ -130,8 +145,6 @@ func TestRetentionOverTwentyDaysAndClockJumps(t *testing.T) {
 	c.runVaultCommand(exitSuccess, "hold", "add", "case-1")
 	origins := c.listOldestTimes()
 	documents := c.generateHistory()
-	// The zones' clocks skipped each day one after another, and the commit times of those moments were a day early.
-	c.runVaultCommand(exitSuccess, "clock", "accept-commit-times", "--yes")
 	c.requireOldestTimes(origins, "twenty days under a legal hold")
 	c.runVaultCommand(exitSuccess, "hold", "release", "case-1", "--yes")
 	c.revokeAndWatch(revoked)
