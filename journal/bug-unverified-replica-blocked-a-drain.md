@@ -8,6 +8,9 @@
 
 **Fix.** An unverified replica reads the highest sequence of those entries from its log, and compares that with the vault's.
 
-**Test.** `TestStoreWhoseFormerVotersWereRemovedFinishesItsDrain`.
+That left the case in which the vault lacks those entries, as another independent model-run test showed: an unverified replica serves no feed, so the gap stayed open for good.
+A moved replica that awaits a store which has left the topology now also asks the group's placement. Their reports count like those of any store that has sent it a Raft message.
+
+**Tests.** `TestStoreWhoseFormerVotersWereRemovedFinishesItsDrain` and `TestStoreWhoseFormerVotersWereReplacedServesItsLogToTheVault`.
 
 **Cost.** One more read of the unapplied log while a replica waits for its verification.

@@ -164,7 +164,7 @@ func TestStoreWithoutItsRaftLogKeepsNoShardThatHasMoved(t *testing.T) {
 	c.changeMembership("drain-node", "a1")
 }
 
-// The returned replica knows only voters that have been removed, so it is never verified and never applies its log again.
+// The returned replica knows only voters that have been removed.
 func TestStoreWhoseFormerVotersWereRemovedFinishesItsDrain(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2})
 	c.createAccountWithToken(ledgerAccount)
@@ -182,4 +182,46 @@ func TestStoreWhoseFormerVotersWereRemovedFinishesItsDrain(t *testing.T) {
 		return checkLogMatches(c.getNode(voters[0]).LogFile, `removing a replica that has moved.* group=1`)
 	})
 	c.changeMembership("drain-node", voters[0])
+}
+
+// Only the returned replica has the entry, and the voters that it knows have new disks.
+func TestStoreWhoseFormerVotersWereReplacedServesItsLogToTheVault(t *testing.T) {
+	c := startRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
+	oldStores := c.waitForVoters()
+	holder, others := oldStores[0], oldStores[1:]
+	c.commitWrite(client.CreateAccount{Name: versionedAccount})
+	// A new replica then starts from a snapshot, and lacks the entries before it.
+	c.truncateLogsOf(oldStores...)
+
+	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
+	unarchived := c.writeVersion("unarchived")
+	c.writeVersion("overwritten")
+	commitIndex := c.getReplica(c.waitForLeader(versionedAccount, oldStores...), versionedAccount).GetCommitIndex()
+	c.waitUntil(func() error {
+		return expectTrue(c.getReplica(holder, versionedAccount).GetAppliedIndex() >= commitIndex, "store=%s lacks commit_index=%d", holder, commitIndex)
+	})
+	require.NoError(t, c.StopNodes(holder))
+	for _, name := range oldStores {
+		c.changeMembership("drain-node", name, "--detach")
+	}
+	isOldStore := func(name string) bool { return slices.Contains(oldStores, name) }
+	c.waitUntil(func() error {
+		status, err := tessalyv1.NewClusterServiceClient(c.operator.Connection()).GetClusterStatus(c.ctx, new(tessalyv1.GetClusterStatusRequest))
+		if err != nil {
+			return err
+		}
+		voters := slices.Concat(status.GetMetadata().GetVoters(), status.GetShards()[0].GetVoters())
+		return expectTrue(len(voters) == 2*len(oldStores) && !slices.ContainsFunc(voters, isOldStore), "voters=%v, expected none of %v", voters, oldStores)
+	})
+	c.replaceDisks(others...)
+	require.NoError(t, c.WaitUntilReady(c.ctx, others...))
+
+	c.startNodes(holder)
+	c.startVaultNodes(c.listVaultNodes()...)
+	// The entries between the holder's stop and the snapshots were only on the replaced disks.
+	c.waitForCopies(func(status copyReport) error {
+		return expectTrue(len(status.RestorableIntervals) > 0 && !status.RestorableIntervals[0].End.Before(unarchived.CommitTime),
+			"restorable_intervals=%v, expected the first to include %s", status.RestorableIntervals, unarchived.CommitTime)
+	})
+	c.requireRestoredVersion(unarchived.CommitTime, "unarchived")
 }

@@ -117,11 +117,13 @@ func (p *movePlanner) isReliable(storeID uint64) bool {
 	return p.canReceive(storeID) && !p.view.stores[storeID].isCrashLooping
 }
 
-// blocksOtherMove reports whether the store has run low on space while it joins the group together with another, which waits for it.
+// blocksOtherMove reports whether the store joins the group with a full or stalled disk, while the group lacks a voter or another
+// joining store waits for it.
 func (p *movePlanner) blocksOtherMove(group uint32, storeID uint64) bool {
-	voters := p.view.leaders[group].GetVoterIds()
-	joining := subtractIDs(p.view.groups[group].StoreIds, voters)
-	return len(voters) > 0 && p.view.stores[storeID].lowOnSpace && slices.Contains(joining, storeID) && slices.ContainsFunc(joining, p.canReceive)
+	store, placed, voters := p.view.stores[storeID], p.view.groups[group].StoreIds, p.view.leaders[group].GetVoterIds()
+	joining := subtractIDs(placed, voters)
+	return len(voters) > 0 && (store.lowOnSpace || store.diskStalled) && slices.Contains(joining, storeID) &&
+		(len(voters) < len(placed) || slices.ContainsFunc(joining, p.canReceive))
 }
 
 func (p *movePlanner) planEvacuations() {

@@ -53,14 +53,19 @@ func TestMovesOntoAStoreDoNotBlockItsDrain(t *testing.T) {
 
 func TestMoveOntoAStoreThatIsLowOnSpaceIsRedirectedIfAnotherWaitsForIt(t *testing.T) {
 	view := buildSettledView(buildTopology(t, 1, 2, 2, 1), nil)
-	view.leaders[1].VoterIds, view.leaders[1].Settled = []uint64{101, 201, 301}, false
+	view.leaders[1].Settled = false
 	target := view.stores[102]
-	target.lowOnSpace = true
-	view.stores[102] = target
-	view.groups[1].StoreIds = []uint64{102, 201, 301}
-	require.Empty(t, planMoves(view, testReplaceAfter))
-	view.groups[1].StoreIds = []uint64{102, 202, 301}
-	require.Equal(t, []move{{1, target.node, view.stores[101].node}}, planMoves(view, testReplaceAfter))
+	expected := []move{{1, target.node, view.stores[101].node}}
+	for _, isStalled := range []bool{false, true} {
+		target.lowOnSpace, target.diskStalled = !isStalled, isStalled
+		view.stores[102], view.leaders[1].VoterIds = target, []uint64{101, 201, 301}
+		view.groups[1].StoreIds = []uint64{102, 202, 301}
+		require.Equal(t, expected, planMoves(view, testReplaceAfter))
+		view.groups[1].StoreIds = []uint64{102, 201, 301}
+		require.Empty(t, planMoves(view, testReplaceAfter))
+		view.leaders[1].VoterIds = []uint64{201, 301}
+		require.Equal(t, expected, planMoves(view, testReplaceAfter), "the group lacks a voter")
+	}
 }
 
 func TestMissingVoterIsPromotedWhileAnotherLearnerIsBehind(t *testing.T) {

@@ -150,10 +150,20 @@ func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
 		view.isPlacementDurable(status.Group)
 }
 
+// awaitsRemovedStore reports whether an unverified replica of the current epoch waits for a store that has left the topology. If it
+// has moved, no leader contacts it, and it cannot serve its log to the vault until the group's placement has verified it.
+func awaitsRemovedStore(view *clusterView, status multiraft.Status) bool {
+	return int(status.Group) < len(view.groups) && status.AppliedIndex >= view.groups[status.Group].GetEpoch() &&
+		slices.ContainsFunc(status.AwaitedStores, func(storeID uint64) bool { return view.stores[storeID].node == nil })
+}
+
 func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {
 	for _, replica := range m.options.Host.Replicas() {
-		group := replica.Group()
-		if status := replica.Status(); !hasMoved(view, m.options.Self.StoreId, status) || status.HasHistory() && m.options.DescribeShards()[group].HasUnarchivedLog {
+		group, status := replica.Group(), replica.Status()
+		if awaitsRemovedStore(view, status) && !slices.Contains(view.groups[group].StoreIds, m.options.Self.StoreId) {
+			replica.AddVerificationContacts(view.groups[group].StoreIds)
+		}
+		if !hasMoved(view, m.options.Self.StoreId, status) || status.HasHistory() && m.options.DescribeShards()[group].HasUnarchivedLog {
 			continue
 		}
 		m.options.Logger.Info("removing a replica that has moved", "group", group)

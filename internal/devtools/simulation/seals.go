@@ -103,7 +103,10 @@ func (r *run) reuseSeal(target *server, variant string) func() {
 	r.logger.Info("stopped a store during an outage", "node", sealed, "variant", variant)
 	// One voter may hear of an incarnation that is never verified. It then stops the one that has resumed with the other voter.
 	sealed.restartsIfSuperseded = true
-	r.afterRepairs = append(r.afterRepairs, func() { r.waitForRecovery() })
+	r.afterRepairs = append(r.afterRepairs, func() {
+		r.waitForRecovery()
+		sealed.restartsIfSuperseded = false
+	})
 	if variant == "first-host" {
 		moveBack := combine(sealed.Kill, sealed.Disk.TakeSnapshot(), sealed.Disk.DetachRuntimeDirectory(), endOutage)
 		r.startServers(sealed)

@@ -29,6 +29,17 @@ const (
 // learned what it may have lost. Until then it takes no part in the group, and must not serve.
 func (r *Replica) IsVerified() bool { return r.view.Load() != nil }
 
+// AddVerificationContacts makes an unverified replica also ask storeIDs, which may know a newer configuration than its log.
+func (r *Replica) AddVerificationContacts(storeIDs []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if q := r.verifier.verification; q != nil {
+		for _, storeID := range storeIDs {
+			q.addContact(storeID)
+		}
+	}
+}
+
 // diskVerifier keeps a replica out of its group until the other voters have ruled out that it has forgotten a promise.
 type diskVerifier struct {
 	replica *Replica
