@@ -32,3 +32,21 @@ Recording the stores that an acceptance missed was not built: a restarted replic
 
 **Cost.** In a cluster that has had a recovery, a new leader scans its tombstones once for each recovered shard. The rows cannot tell an interrupted revocation that began on this shard from a second one that ended here.
 So a recovery within 16 minutes of the first kind also revokes the tokens that this shard issued during the interruption, as the last shard does.
+
+## A later repeat, and a deleted replacement
+
+An independent model-run test of those fixes found two more.
+
+**An interrupted repeat hid the lost revocation.** Repeated in the quarantine while the recovered shard had no leader, it overwrote the other shard's row with a time after the interval.
+The acceptance now sends later rows too, and they cover only the tokens from before the recovery (`TestPrefixRevocationFromAfterTheRecoveryStandsForTheOneItOverwrote`). The leaders do not send those, or any
+interrupted revocation would take effect at a restart months later.
+
+**The new bound revoked deleted replacements** of a revocation whose shards had committed over 5 s apart. It now passes the last earlier token only if the shard cannot have its own part (`TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement`).
+
+**Open.** So a restore can recreate a token that was issued between two revocations of one prefix within 16 minutes, and then deleted, if the second was interrupted or rolled back, and only other shards have it.
+The shard's rows are the same in both cases, since a deleted token keeps no time (`TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken`, expected to fail).
+
+## A wildcard that survived alone
+
+The same test ended the source's log between a wildcard and the revocation of its native token, which stayed valid. The merge searched only for wildcards that the shard lacked. It now also searches for a shared one
+from before the epoch, and then marks its row, so that no repeat scans the markers again (`TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost`).

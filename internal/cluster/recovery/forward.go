@@ -100,7 +100,8 @@ func (m *Manager) forwardFromShard(ctx context.Context, source, target uint32, e
 		return err
 	}
 	for _, recovery := range recoveries {
-		if err := m.sendSharedRevocations(ctx, target, epoch, recovery, rows); err != nil {
+		after, through := registry.GetSharedLossInterval(recovery)
+		if err := m.sendSharedRevocations(ctx, target, epoch, after, through, rows); err != nil {
 			return err
 		}
 	}

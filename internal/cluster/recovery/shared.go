@@ -62,7 +62,9 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 		}
 	}
 	for _, shard := range shards {
-		if err := m.sendSharedRevocations(ctx, shard, epochs[shard], recoveries[shard], newest); err != nil {
+		// A key has one row, so an interrupted repeat in the quarantine may have overwritten that of the interval.
+		after, _ := registry.GetSharedLossInterval(recoveries[shard])
+		if err := m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, newest); err != nil {
 			return fmt.Errorf("shard=%d: %w", shard, err)
 		}
 	}
@@ -92,9 +94,8 @@ func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterT
 	}
 }
 
-// sendSharedRevocations sends the rows that recovery may have lost to the shard, whose current epoch is epoch.
-func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, recovery *logentry.RecoveryRow, newest sharedRevocations) error {
-	after, through := registry.GetSharedLossInterval(recovery)
+// sendSharedRevocations sends the rows with commit times in (after, through] to the shard, whose current epoch is epoch.
+func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, after, through int64, newest sharedRevocations) error {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(newest)), func(key string) bool { return newest[key].commitTime <= after || newest[key].commitTime > through })
 	// Each row may bring a tombstone.
 	for batch := range slices.Chunk(keys, registry.MaxRestoreBatchSteps/2) {

@@ -15,7 +15,7 @@ const maxWildcardMatchesPerEntry = 1000
 //
 // The leader passes it to each evaluation of the request as Environment.WildcardSearch, and discards it after any failure.
 type WildcardSearch struct {
-	// prefixesByDigest has the revoker prefixes of each wildcard ID that the shard lacks. It does not change.
+	// prefixesByDigest has the revoker prefixes of each searched wildcard ID. It does not change.
 	prefixesByDigest map[token.Digest][]string
 	// pendingIDs may name tokens that are still to be revoked.
 	pendingIDs []token.ID
@@ -23,7 +23,7 @@ type WildcardSearch struct {
 	omittedDigests map[token.Digest]bool
 }
 
-// NewWildcardSearch returns nil if rows has no wildcard ID that the shard lacks.
+// NewWildcardSearch returns nil if rows has no wildcard ID whose tokens the shard must search for.
 func NewWildcardSearch(reader Reader, rows []*logentry.Row) (search *WildcardSearch, err error) {
 	revocations, _ := decodeLostRevocations(rows) // The evaluation reports the error.
 	t, prefixesByDigest := transaction{reader: reader}, map[token.Digest][]string{}
@@ -32,12 +32,26 @@ func NewWildcardSearch(reader Reader, rows []*logentry.Row) (search *WildcardSea
 			if _, isMissing := t.mergeWildcardPrefixes(id, revocation.revokerPrefixes); isMissing {
 				prefixesByDigest[id.Digest()] = revocation.revokerPrefixes
 			}
+			if own := t.findUnsearchedWildcard(revocation); own != nil {
+				prefixesByDigest[id.Digest()], _ = logentry.MergeRevokerPrefixes(own.GetRevokerPrefixes(), revocation.revokerPrefixes)
+			}
 		}
 	}
 	if len(prefixesByDigest) > 0 {
 		search = &WildcardSearch{prefixesByDigest: prefixesByDigest, omittedDigests: map[token.Digest]bool{}}
 	}
 	return search, t.err
+}
+
+// findUnsearchedWildcard returns the shard's own row of a shared wildcard ID if that precedes the epoch, and no merge has searched for
+// its tokens. Their revocations followed it, so the recovery may have lost only those.
+func (t *transaction) findUnsearchedWildcard(revocation lostRevocation) *logentry.RevocationRow {
+	own := new(logentry.RevocationRow)
+	if !revocation.isWildcard() || revocation.sequence != 0 || !t.getRow(logentry.IDKey(logentry.KindTokenRevocation, revocation.key.TokenID), own) ||
+		own.GetReapplied() || own.GetSequence() > t.getRecovery().GetStartSequence() {
+		return nil
+	}
+	return own
 }
 
 // ScanMarkers reads every marker, so it must not run on the write path. It may run concurrently with the other methods.

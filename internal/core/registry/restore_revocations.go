@@ -176,6 +176,10 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	if kind == logentry.KindTokenRevocation {
 		id := revocation.key.TokenID
 		prefixes, isMissing := r.mergeWildcardPrefixes(id, revocation.revokerPrefixes)
+		if own := r.findUnsearchedWildcard(revocation); own != nil && !isMissing {
+			own.Reapplied = true
+			r.putRow(logentry.IDKey(kind, id), own)
+		}
 		if !isMissing || id.Expiry() <= r.getWatermark() {
 			return ""
 		}

@@ -61,8 +61,12 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	own := t.getNameRevocation(logentry.KindPrefixRevocation, string(revocation.key.Name))
 	recoveries := ListRecoveries(t.getRecovery())
 	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return revocation.commitTime <= recovery.GetMissingUntil() })
-	if index < 0 || own.GetCommitTime() >= revocation.commitTime {
+	if len(recoveries) == 0 || own.GetCommitTime() >= revocation.commitTime {
 		return new(logentry.RevocationRow), nil
+	}
+	// A revocation from after the recovery may have overwritten a lost one, and stands only for that.
+	if latest := recoveries[len(recoveries)-1]; index < 0 {
+		return &logentry.RevocationRow{Sequence: latest.GetStartSequence(), CommitTime: latest.GetMissingUntil()}, nil
 	}
 	// The replacement of a merged rotation has a sequence between the source's end and the epoch's start.
 	source := recoveries[index].GetSourceEnd()
@@ -73,11 +77,13 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	if source != nil && (revocation.commitTime > source.GetPosition().GetCommitTime() || !mayHaveOwnPart && isNearEnd) {
 		return revocation.buildRow(), nil
 	}
-	// Tokens from after the revocation are its replacements. A restore may recreate a deleted token that precedes the first of them.
+	// Tokens from after the revocation are its replacements. A deleted token has no time, so it is covered only without an own part.
 	lastEarlier, beforeFirstLater, err := findRevocationBounds(t.reader, revocation, revocation.commitTime)
-	if hasOwnPart := own.GetCommitTime() > revocation.commitTime-int64(MaxIssuanceHold); hasOwnPart && lastEarlier <= own.GetSequence() {
+	if revocation.sequence = lastEarlier; !mayHaveOwnPart {
+		revocation.sequence = max(lastEarlier, beforeFirstLater)
+	}
+	if revocation.sequence <= own.GetSequence() {
 		return new(logentry.RevocationRow), err
 	}
-	revocation.sequence = max(lastEarlier, beforeFirstLater)
 	return revocation.buildRow(), err
 }

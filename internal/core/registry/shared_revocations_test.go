@@ -12,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -74,14 +75,11 @@ func TestPrefixRevocationOfAnotherShardCoversAMergedReplacement(t *testing.T) {
 	require.Equal(t, stateActive, f.getToken(later).GetState())
 }
 
-// The source continues for a minute after the other shard's commit, so the bound comes from the tokens' times.
-func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	deleted := f.issue("a", time.Hour)
+// restoreAfterSharedPrefix returns the state of the deleted token after a recovery, a merge and a restore. The source continues
+// for a minute after the other shard's commit, so the bound comes from the tokens' times.
+func (f *fixture) restoreAfterSharedPrefix(deleted string, commitTime int64) tessalyv1.RecordState {
 	target := maps.Clone(f.Rows)
 	f.write(deleteToken(deleted))
-	commitTime := f.GetEnvironment().CommitTime
 	f.advanceTime(time.Minute)
 	later := f.issue("a", time.Hour)
 	last := &logentry.Position{Sequence: f.Sequence, CommitTime: f.GetEnvironment().CommitTime}
@@ -91,12 +89,49 @@ func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
 	}
 	f.startEpoch(recovery)
 	after, _ := registry.GetSharedLossInterval(recovery)
-	require.Less(t, after, commitTime, "a repeat may have completed the revocation in the missing interval")
+	require.Less(f.t, after, commitTime, "a repeat may have completed the revocation in the missing interval")
 	f.mergeSharedPrefix("a", commitTime)
-	require.Equal(t, stateActive, f.getToken(later).GetState())
+	require.Equal(f.t, stateActive, f.getToken(later).GetState())
 	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
 	f.completeJob("job", target)
-	require.Equal(t, stateRevoked, f.getToken(deleted).GetState())
+	return f.getToken(deleted).GetState()
+}
+
+func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	deleted := f.issue("a", time.Hour)
+	require.Equal(t, stateRevoked, f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime))
+}
+
+func TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"), revokePrefix("a"))
+	f.advanceTime(2 * registry.MaxIssuanceHold)
+	commitTime := f.GetEnvironment().CommitTime
+	f.advanceTime(time.Second)
+	require.Equal(t, stateActive, f.restoreAfterSharedPrefix(f.issue("a", time.Hour), commitTime))
+}
+
+// A deleted token has no creation time, so the shard has the same rows as in the previous test.
+func TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"), revokePrefix("a"))
+	deleted := f.issue("a", time.Hour)
+	f.advanceTime(2 * registry.MaxIssuanceHold)
+	state := f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked, state) })
+}
+
+func TestPrefixRevocationFromAfterTheRecoveryStandsForTheOneItOverwrote(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	earlier := f.issue("a", time.Hour)
+	_, recovery := f.loseWrites(func() { f.write(revokePrefix("a")) })
+	later := f.issue("a", time.Hour)
+	f.mergeSharedPrefix("a", recovery.GetMissingUntil()+int64(time.Minute))
+	require.Equal(t, stateRevoked, f.getToken(earlier).GetState())
+	require.Equal(t, stateActive, f.getToken(later).GetState())
 }
 
 func TestWildcardOfAnotherShardCoversImportedTokensThatHaveNoRow(t *testing.T) {
@@ -134,4 +169,18 @@ func TestLateRepeatOfAWildcardRenewsItsCommitTime(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, 1, rowCount)
+}
+
+// A gateway revokes the wildcard ID first, and the tokens that it finds in a later entry.
+func TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	id, err := token.ParseID(f.issue("a", time.Hour))
+	require.NoError(t, err)
+	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revokeToken(id.Digest().BuildWildcardID().String())}})
+	f.loseWrites(func() { f.write(revokeToken(id.String())) })
+	rows := []*logentry.Row{buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID()), 0)}
+	f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: rows})
+	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
+	require.Nil(t, f.searchWildcards(rows).WildcardSearch, "a repeat scans no markers")
 }
