@@ -11,11 +11,13 @@
 
 **Failed attempt.** The simulation first waited 1 s before the outage. That hid the second cause instead of fixing it, and was removed. Without the wait, 1 of 150 seeds of that fault failed before the fix, and none of 1,200 after it.
 
+The first fix also stopped a request for a report from ending the stop. An independent model-run test showed that a restarted store of release 31139cc, which names no process, then stayed stopping. That request ends its stop again.
+
 **Rejected.** Ending the stop with any message: the stopping process still sends some after its announcement, and two stores that stop together would seal again. Removing the limits: every `trust-disk` would need a flag or a wait of 21 minutes.
 
 **What remains.** A withdrawal takes two round trips and two fsyncs. If the holder fails within those, or before the lost voter is connected again, it keeps the limit, and the store must not seal: a recovery would rely on it.
 `TestRebootWhileAZoneIsDownNeedsNoOperator` marks that.
 
-**Tests.** `TestVoterThatHasRestartedCountsAsFailed`, and the simulation without the wait.
+**Tests.** `TestVoterThatHasRestartedCountsAsFailed`, `TestVerificationEndsTheStopOfAnEarlierRelease`, and the simulation without the wait.
 
 **Cost.** Nine bytes in the header of each call between stores. Earlier releases ignore them.

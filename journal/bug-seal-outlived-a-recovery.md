@@ -35,7 +35,8 @@ To them it is a restart of two processes while C is down, after which they must 
 
 **The first fix was incomplete.** An independent model-run test gave the refused backup SIGTERM and started it again. Its final limit excluded every witness, `trust-disk` succeeded, and the revoked token was valid.
 A backup that was verified in only some groups did the same when it lost a voter, since limits are per store. Reading the code also showed that only the node that gets the command refuses, which an earlier release does not.
-The two rules above for the backup and the earlier release end these. A backup that release 31139cc starts still sends the limit. If both the sender and the holder are older disks, which the
+The two rules above for the backup and the earlier release end these. Another such test started the backup with release 31139cc, which still sends that limit. So a limit now carries a flag, without which neither its holder
+nor the recovery counts it. A store of that release therefore needs `--witness-stopped` or the wait. If both the sender and the holder are older disks, which the
 [assumptions](../docs/guarantees.md#assumptions) exclude, a withdrawn limit can count again.
 
 **Rejected.** A witness that voids its seals when it is cut off: with A rebooting and C down, it always is. Depositing seals in the vault: a cluster may have none, and it must have no say in a live answer. A refused connection as proof that the

@@ -1201,12 +1201,14 @@ func (*LimitWitnessesResponse) Descriptor() ([]byte, []int) {
 type WitnessLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These order the limits of one sender.
-	Incarnation   uint64   `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Sequence      uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Active        bool     `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
-	StoreIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64   `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Active      bool     `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	StoreIds    []uint64 `protobuf:"fixed64,4,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// The sender gives an active limit only once it has verified every replica. A limit without this may be from a backup.
+	RequiresVerification bool `protobuf:"varint,5,opt,name=requires_verification,json=requiresVerification,proto3" json:"requires_verification,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WitnessLimit) Reset() {
@@ -1265,6 +1267,13 @@ func (x *WitnessLimit) GetStoreIds() []uint64 {
 		return x.StoreIds
 	}
 	return nil
+}
+
+func (x *WitnessLimit) GetRequiresVerification() bool {
+	if x != nil {
+		return x.RequiresVerification
+	}
+	return false
 }
 
 // ReadLogRequest asks for the entries that follow one position of the caller's log.
@@ -1941,12 +1950,13 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x15LimitWitnessesRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x123\n" +
 	"\x05limit\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05limit\"\x18\n" +
-	"\x16LimitWitnessesResponse\"\x81\x01\n" +
+	"\x16LimitWitnessesResponse\"\xb6\x01\n" +
 	"\fWitnessLimit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
-	"\tstore_ids\x18\x04 \x03(\x06R\bstoreIds\"\x9b\x01\n" +
+	"\tstore_ids\x18\x04 \x03(\x06R\bstoreIds\x123\n" +
+	"\x15requires_verification\x18\x05 \x01(\bR\x14requiresVerification\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +

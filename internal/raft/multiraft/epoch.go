@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -86,6 +87,8 @@ func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
 		configuration, index = Configuration{Voters: recorded.IncomingStoreIds, OutgoingVoters: recorded.OutgoingStoreIds}, recorded.Index
 	}
 	_, witnessLimits := r.host.incarnations.getActiveLimits()
+	// The node that runs a recovery may be of a release that counts every limit.
+	maps.DeleteFunc(witnessLimits, func(_ uint64, limit *nodepb.WitnessLimit) bool { return !limit.RequiresVerification })
 	return &nodepb.InspectedReplica{
 		RemainingSealLifetime: int64(r.verifier.computeRemainingSealLifetime()), WitnessLimits: witnessLimits,
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),

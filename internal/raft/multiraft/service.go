@@ -203,7 +203,11 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	if err := s.host.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
-	s.host.recordContact(s.host.getPeer(request.Header.FromStoreId), new(time.Now()))
+	caller := s.host.getPeer(request.Header.FromStoreId)
+	if request.Header.ProcessId == 0 {
+		caller.stopTime.Store(nil) // Only this call shows the restart of a release without process IDs.
+	}
+	s.host.recordContact(caller, new(time.Now()))
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)

@@ -43,7 +43,8 @@ func intersectLimits(first, second *nodepb.WitnessLimit) *nodepb.WitnessLimit {
 
 // ExcludesWitness reports whether the holder's store rules out a seal that storeID has deposited with witnessID.
 func ExcludesWitness(holder *nodepb.InspectedReplica, storeID, witnessID uint64) bool {
-	return !holder.GetOlderCopy() && !allowsWitness(holder.GetWitnessLimits()[storeID], witnessID)
+	limit := holder.GetWitnessLimits()[storeID]
+	return !holder.GetOlderCopy() && limit.GetRequiresVerification() && !allowsWitness(limit, witnessID)
 }
 
 // computeRemainingSealLifetime is InspectedReplica.RemainingSealLifetime. It requires the replica's mutex.
@@ -161,7 +162,9 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active)); err != nil {
 		return err
 	}
-	request := &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID), Limit: &nodepb.WitnessLimit{Active: limit.Active, StoreIds: limit.StoreIds}}
+	request := &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID), Limit: &nodepb.WitnessLimit{
+		Active: limit.Active, StoreIds: limit.StoreIds, RequiresVerification: true,
+	}}
 	request.Limit.Incarnation, request.Limit.Sequence = request.Header.Incarnation, h.incarnations.narrowSentLimit(storeID, limit)
 	if err := h.log.WaitDurable(); err != nil {
 		return err

@@ -122,6 +122,15 @@ func TestStoreWithAnUnverifiedReplicaSendsNoLimit(t *testing.T) {
 	require.False(t, ExcludesWitness(holder.getReplica().Inspect(), sender.id, 3), "after an orderly stop")
 }
 
+func TestLimitOfAnEarlierReleaseExcludesNoWitness(t *testing.T) {
+	t.Parallel()
+	const senderID = 9
+	holder, limit := startGroup(t, 3, nil).stores[1], &nodepb.WitnessLimit{Active: true}
+	require.True(t, holder.host.incarnations.storeReceivedLimit(senderID, limit))
+	require.NotContains(t, holder.getReplica().Inspect().WitnessLimits, uint64(senderID))
+	require.False(t, ExcludesWitness(&nodepb.InspectedReplica{WitnessLimits: map[uint64]*nodepb.WitnessLimit{senderID: limit}}, senderID, 3))
+}
+
 func TestDelayedLimitDoesNotReplaceItsWithdrawal(t *testing.T) {
 	t.Parallel()
 	const senderID = 2
