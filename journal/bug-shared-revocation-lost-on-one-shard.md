@@ -50,3 +50,8 @@ The shard's rows are the same in both cases, since a deleted token keeps no time
 
 The same test ended the source's log between a wildcard and the revocation of its native token, which stayed valid. The merge searched only for wildcards that the shard lacked. It now also searches for a shared one
 from before the epoch, and then marks its row, so that no repeat scans the markers again (`TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost`).
+
+## A tombstone that was never lost
+
+The same test repeated a revocation by SHA-256 after an acceptance, and got `REQUEST_ID_REUSED`. The wildcard had brought a tombstone to a secret with an alias, so the gateway resolved the repeat differently.
+Such a secret now gets none (`TestSecretWithAnAliasGetsNoImpliedTombstone`).

@@ -183,6 +183,10 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		if !isMissing || id.Expiry() <= r.getWatermark() {
 			return ""
 		}
+		// A secret with an alias was revoked by its token's ID, so the row of BuildImpliedTombstone replaces nothing.
+		if revocation.sequence == 0 && r.checkNotImported(id) != nil {
+			return ""
+		}
 		marker := r.getMarker(id)
 		if marker.GetAccount() == "" {
 			row.RevokerPrefixes = prefixes

@@ -184,3 +184,18 @@ func TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost(t *testing.T) 
 	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
 	require.Nil(t, f.searchWildcards(rows).WildcardSearch, "a repeat scans no markers")
 }
+
+// A gateway would name the tombstone instead of the token in the repeat of the revocation, which changes its fingerprint.
+func TestSecretWithAnAliasGetsNoImpliedTombstone(t *testing.T) {
+	f := newFixture(t)
+	imported, unimported := buildImportedID("imported", "a", token.NoExpiry), buildImportedID("unimported", "a", token.NoExpiry)
+	require.Equal(t, committed, f.submitImportStep(imported, new(tessalyv1.ImportStep)))
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	for id, expectsTombstone := range map[token.ID]bool{imported: false, unimported: true} {
+		wildcard := buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID()), 0)
+		tombstone, _ := registry.BuildImpliedTombstone(wildcard)
+		f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: []*logentry.Row{wildcard, tombstone}})
+		_, hasTombstone := f.Rows[string(tombstone.GetKey())]
+		require.Equal(t, expectsTombstone, hasTombstone)
+	}
+}
