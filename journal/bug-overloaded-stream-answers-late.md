@@ -56,6 +56,8 @@ In the second and fourth rows the old gateway still answered late 4 s after the 
 
 **What remains.** If one message of every stream takes a processor about a second, as with 2,000 streams × 100 or 200 × 2,000, a quarter to a half of the answers are late. The gateway still served 90,000 to 150,000 per second in time, and recovered within 4 s.
 Unary checks are never shed, so a caller whose unary checks alone exceed its share must back off.
+A later run with one processor confirmed both, once each. At 1,200,000 checks/s, 200 streams got no late answer. At 900,000, 14% of the checks of 2,000 streams were served late, after up to 4.5 s. At 90,000 unary checks/s, most took over 2 s, and none was refused.
+`TestStreamIsNotServedLateAmongThousandsOfOthers` and `TestExcessOfSingleChecksLeavesThePacerBeforeItsTimeout` are marked as expected to fail. No fix was tried.
 
 **Tests.** `TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway`, `TestStreamIsServedInTimeAlthoughRefusalsOrTurnsTakeLong`, `TestPacingStartsWhenChecksQueueForALock` and `TestOnlyOneBatchQueuesForTheCallersLock`.
 

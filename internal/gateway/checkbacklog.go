@@ -43,11 +43,8 @@ func (b *checkBacklog) admitMessage(marker inputMarker, now time.Duration, check
 		*b = checkBacklog{lastMessageTime: now}
 		return true
 	}
-	gap := now - b.lastMessageTime
-	if gap > maxCountedGap {
-		gap, b.refusalTime = maxCountedGap, 0
-	}
-	b.lastMessageTime, b.age, b.checkCount = now, b.age+gap, b.checkCount+checkCount
+	b.addGap(now, maxCountedGap)
+	b.checkCount += checkCount
 	if !b.isRefusing && (b.age < minMarkInterval || b.refusalTime == 0 && b.checkCount < minChecksPerMark) {
 		return true
 	}
@@ -59,8 +56,18 @@ func (b *checkBacklog) admitMessage(marker inputMarker, now time.Duration, check
 }
 
 // countPacingDelay follows a message's wait in the pacer, which among thousands of streams exceeds maxCountedGap without any pause.
-func (b *checkBacklog) countPacingDelay(now time.Duration) {
-	b.lastMessageTime, b.age = now, b.age+now-b.lastMessageTime
+// runningTime is the part of that wait in which the gateway was not paused.
+func (b *checkBacklog) countPacingDelay(now, runningTime time.Duration) {
+	b.addGap(now, runningTime+maxCountedGap)
+}
+
+// addGap takes the time since lastMessageTime for a pause if it exceeds maxGap.
+func (b *checkBacklog) addGap(now, maxGap time.Duration) {
+	gap := now - b.lastMessageTime
+	if gap > maxGap {
+		gap, b.refusalTime = maxGap, 0
+	}
+	b.lastMessageTime, b.age = now, b.age+gap
 }
 
 // computeNextServingTime returns how long to serve after a mark. The oldest message that follows the mark has waited for b.age.

@@ -45,18 +45,19 @@ func (s *checkStream) paceBatch(ctx context.Context, checkCount int) (isAdmitted
 		kind, work, s.refusalWork = overload.KindRefusal, s.refusalWork, 0
 	}
 	if isPacing {
-		g.paceWork(ctx, kind, work)
-		s.backlog.countPacingDelay(g.options.Clock.Monotonic())
+		runningTime := g.paceWork(ctx, kind, work)
+		s.backlog.countPacingDelay(g.options.Clock.Monotonic(), runningTime)
 	}
 	return isAdmitted
 }
 
 // paceWork keeps the connection's reader during a wait, so that the backlog stays with the caller. The poller's runners never
-// wait: they limit themselves.
-func (g *Gateway) paceWork(ctx context.Context, kind overload.MessageKind, work time.Duration) {
+// wait: they limit themselves. It returns the result of overload.Pacer.Wait.
+func (g *Gateway) paceWork(ctx context.Context, kind overload.MessageKind, work time.Duration) (runningTime time.Duration) {
 	if pacer := g.admission.checks; pacer.IsPacing() && !grpcserver.IsOnRunner(ctx) {
-		pacer.Wait(overload.Flow{Principal: connlimit.FromContext(ctx).GetPrincipal(), Kind: kind}, work)
+		return pacer.Wait(overload.Flow{Principal: connlimit.FromContext(ctx).GetPrincipal(), Kind: kind}, work)
 	}
+	return 0
 }
 
 // submitFromBatch is submit for one of a message's checkCount checks. Large batches queue at a lock of their own, so that a single

@@ -34,6 +34,8 @@ const (
 // It is safe for concurrent use. Run must be running for ObserveDelay to have an effect.
 type Pacer struct {
 	isPacing atomic.Bool
+	// sampleCount counts the calls of ObserveDelay.
+	sampleCount atomic.Int64
 	// demand has a value after turns was empty and has become non-empty.
 	demand chan struct{}
 	// Locks counts the admitted checks that wait for a lock.
@@ -90,10 +92,13 @@ func NewPacer() *Pacer {
 func (p *Pacer) IsPacing() bool { return p.isPacing.Load() }
 
 // Wait returns when checks that need about that much CPU time may run. It needs no context, because the rounds depend on no caller.
-func (p *Pacer) Wait(flow Flow, work time.Duration) {
+// runningTime is the duration of the wait without any pause of the process, to within a sampleInterval.
+func (p *Pacer) Wait(flow Flow, work time.Duration) (runningTime time.Duration) {
+	startCount := p.sampleCount.Load()
 	if admitted := p.admitOrEnqueue(flow, work); admitted != nil {
 		<-admitted
 	}
+	return time.Duration(p.sampleCount.Load()-startCount) * sampleInterval
 }
 
 // admitOrEnqueue returns nil if the checks may run at once.
@@ -129,6 +134,7 @@ func (p *Pacer) admitOrEnqueue(flow Flow, work time.Duration) <-chan struct{} {
 
 // ObserveDelay takes the scheduling delay once per sampleInterval.
 func (p *Pacer) ObserveDelay(delay time.Duration) {
+	p.sampleCount.Add(1)
 	minWork := minPacedWork * time.Duration(runtime.GOMAXPROCS(0))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

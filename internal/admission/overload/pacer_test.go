@@ -140,3 +140,18 @@ func TestPacerServesMoreFlowsThanFitARoundAndForgetsThem(t *testing.T) {
 	pacer.startRound()
 	require.Empty(t, pacer.queues)
 }
+
+func TestWaitReturnsOnlyTheTimeInWhichTheProcessRan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, runningTimes := NewPacer(), make(chan time.Duration)
+		pacer.setRunning(true)
+		pacer.ObserveDelay(0)
+		go func() { runningTimes <- pacer.Wait(Flow{}, roundWork) }()
+		time.Sleep(time.Second)
+		for range 3 {
+			pacer.ObserveDelay(0)
+		}
+		pacer.startRound()
+		require.Equal(t, 3*sampleInterval, <-runningTimes)
+	})
+}
