@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -13,14 +14,20 @@ import (
 // A frame header is length[3] type[1] flags[1] stream_id[4] (RFC 9113 section 4.1).
 const frameHeaderBytes = 9
 
-// maxFramesPerWrite are read during one blocked write. Each may queue a control frame, which no memory budget counts.
-const maxFramesPerWrite = 64
+const (
+	// maxUnansweredFrames are read while writes are blocked. Each may queue a control frame, which no memory budget counts. It covers
+	// what a client may send before it reads: 250 requests, and the upload window of 1 MiB in frames of 1 KiB.
+	maxUnansweredFrames = 2048
+	// maxAnswerBytes bounds the control frames that answer one frame.
+	maxAnswerBytes = 32
+)
 
 // applyHeaderTimeoutToHTTP2 extends the server's ReadHeaderTimeout, which net/http applies only to HTTP/1.
 //
 //nolint:staticcheck // Only this deprecated interface gives access to the connection above TLS.
 func applyHeaderTimeoutToHTTP2(server *http.Server) error {
-	protocol := new(http2.Server)
+	// A stream's WriteTimeout does not end a blocked write.
+	protocol := &http2.Server{WriteByteTimeout: server.WriteTimeout}
 	if err := http2.ConfigureServer(server, protocol); err != nil {
 		return err
 	}
@@ -44,22 +51,25 @@ type headerTimingConnection struct {
 	headerBytes, payloadBytes int
 	// isLastFragment is set if the present frame ends a header block.
 	isInBlock, isLastFragment bool
-	// frameCount is counted from the reader's last wait for writeMutex, which is held during a write.
-	frameCount int
+	// unansweredCount counts the frames that were read during a write, less those whose answers may have been written since.
+	unansweredCount atomic.Int64
+	// writeMutex is held during a write.
 	writeMutex sync.Mutex
 }
 
 func (c *headerTimingConnection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.Conn.Write(data)
+	byteCount, err := c.Conn.Write(data)
+	c.unansweredCount.Add(-min(c.unansweredCount.Load(), int64(1+byteCount/maxAnswerBytes)))
+	return byteCount, err
 }
 
 func (c *headerTimingConnection) Read(buffer []byte) (int, error) {
-	if c.frameCount >= maxFramesPerWrite {
+	// Within a header block, the wait would count toward its timeout.
+	if !c.isInBlock && c.unansweredCount.Load() >= maxUnansweredFrames {
 		c.writeMutex.Lock()
-		c.frameCount = 0
-		c.writeMutex.Unlock()
+		c.writeMutex.Unlock() //nolint:staticcheck // This only waits for the write.
 	}
 	byteCount, err := c.Conn.Read(buffer)
 	for input := buffer[:byteCount]; len(input) > 0; {
@@ -79,7 +89,11 @@ func (c *headerTimingConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *headerTimingConnection) startFrame() {
-	c.frameCount++
+	if c.writeMutex.TryLock() {
+		c.writeMutex.Unlock()
+	} else {
+		c.unansweredCount.Add(1)
+	}
 	c.headerBytes, c.payloadBytes = 0, int(c.header[0])<<16|int(c.header[1])<<8|int(c.header[2])
 	if kind := http2.FrameType(c.header[3]); kind != http2.FrameHeaders && kind != http2.FrameContinuation {
 		return
