@@ -50,8 +50,9 @@ type Client struct {
 	hedgeBudget           hedgeBudget
 	// isHedgeDelayAdaptive is set if options.HedgeDelay is the default, and so only an upper bound.
 	isHedgeDelayAdaptive bool
-	unsettledWrites      unsettledWrites
-	overloadRetries      *rate.Limiter
+	// committedWrites is separate, so that its entries displace none whose outcome is unknown.
+	unsettledWrites, committedWrites unsettledWrites
+	overloadRetries                  *rate.Limiter
 	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
 	attemptTimeResumption atomic.Int64
 }

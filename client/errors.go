@@ -46,8 +46,10 @@ type Error struct {
 	cause error
 	// isShardOverloaded is set if the reason is ReasonOverloaded and concerns only one shard.
 	isShardOverloaded bool
-	// isCertificateRejected is set if the reason is ReasonUnauthenticated because of a TLS alert.
+	// isCertificateRejected is set if the reason is ReasonUnauthenticated because of the client certificate.
 	isCertificateRejected bool
+	// hasUnknownAttempt is set if an attempt of the write's own call may have committed.
+	hasUnknownAttempt bool
 }
 
 func (e *Error) Error() string {
@@ -134,9 +136,12 @@ func convertError(err error) *Error {
 	return failure
 }
 
-// isCertificateRejected reports whether a gateway refused the client certificate. gRPC reports the
-// TLS alert as UNAVAILABLE and keeps only its text.
+// isCertificateRejected reports whether a gateway refused the client certificate, on an open connection or in a handshake.
+// gRPC reports the TLS alert as UNAVAILABLE and keeps only its text.
 func isCertificateRejected(callStatus *status.Status) bool {
+	if callStatus.Code() == codes.Unauthenticated {
+		return strings.HasPrefix(callStatus.Message(), apierror.CertificateRejectionPrefix)
+	}
 	_, alert, isAlert := strings.Cut(callStatus.Message(), "remote error: tls: ")
 	return callStatus.Code() == codes.Unavailable && len(callStatus.Details()) == 0 && isAlert && strings.Contains(alert, "certificate")
 }

@@ -8,6 +8,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/apierror"
 )
 
 func TestHedgeLeavesASilentZone(t *testing.T) {
@@ -32,4 +33,17 @@ func TestCertificateIsRejectedOnlyByMostGateways(t *testing.T) {
 		_, err = cluster.openClient(t).GetAccount(t.Context(), "account")
 		require.Equal(t, expected, client.ReasonOf(err))
 	}
+}
+
+func TestRejectionOfACertificateOnAnOpenConnectionIsNotFinal(t *testing.T) {
+	rejection := apierror.New(client.ReasonUnauthenticated, "client certificate: it has expired")
+	cluster := startMockCluster(t, "a", "b", "c")
+	cluster.setReplies(rejection, &tessalyv1.Account{}, rejection, &tessalyv1.WriteResult{}, rejection)
+	c := cluster.openClient(t)
+	_, err := c.GetAccount(t.Context(), "account")
+	require.NoError(t, err)
+	_, err = c.Write(t.Context(), client.CreateAccount{Name: "account"})
+	require.NoError(t, err)
+	_, err = c.GetAccount(t.Context(), "account")
+	require.Equal(t, client.ReasonUnauthenticated, client.ReasonOf(err), "every gateway rejects it")
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, ope
 			identity.requestID = requestid.RemoveTime(identity.requestID)
 		}
 		identity.requestID = requestid.AddTag(identity.requestID, computeCredentialTag(identity.adminToken))
-	} else if earlier, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found {
+	} else if earlier, found := c.findEarlierWrite(identity.requestID); found {
 		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
 			identity.adminToken = earlier.adminToken
 		}
@@ -112,16 +113,26 @@ func (i writeIdentity) pinAdminToken(ctx context.Context) context.Context {
 }
 
 // recordOutcome remembers a write whose outcome is unknown, or which has committed with an admin token and an ID that its caller knows.
-// A failed repeat does not prolong that, or a revoked admin token would stay in use for as long as the repeats continue.
+// Only a repeat that may have committed prolongs that, or a revoked admin token would stay in use for as long as the repeats continue.
 func (c *Client) recordOutcome(identity writeIdentity, err error) {
-	if err != nil {
-		if earlier, found := c.unsettledWrites.findWrite(c.readElapsed(), identity.requestID); found && earlier.mayHaveArrived {
+	if failure, ok := errors.AsType[*Error](err); ok && !failure.hasUnknownAttempt {
+		if earlier, found := c.findEarlierWrite(identity.requestID); found && earlier.mayHaveArrived {
 			return
 		}
 	}
-	if OutcomeOf(err) == OutcomeUnknown || err == nil && identity.isSupplied && identity.adminToken != nil {
+	if OutcomeOf(err) == OutcomeUnknown {
 		c.unsettledWrites.addWrite(c.readElapsed(), identity)
+	} else if err == nil && identity.isSupplied && identity.adminToken != nil {
+		c.committedWrites.addWrite(c.readElapsed(), identity)
 	}
+}
+
+// findEarlierWrite prefers the record of a commit, which may follow that of a call that was never sent.
+func (c *Client) findEarlierWrite(requestID string) (identity writeIdentity, found bool) {
+	if identity, found = c.committedWrites.findWrite(c.readElapsed(), requestID); found {
+		return identity, true
+	}
+	return c.unsettledWrites.findWrite(c.readElapsed(), requestID)
 }
 
 // reportUnsentWrite completes the error of a write that failed in the read before it, as that of any other attempt.

@@ -204,7 +204,7 @@ func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (Wr
 		return result, nil
 	}
 	failure := *cmp.Or(s.rejection, lastFailure)
-	failure.RequestID = identity.requestID
+	failure.RequestID, failure.hasUnknownAttempt = identity.requestID, s.hasUnknownAttempt
 	if identity.isRepeat && failure.isRefusal() {
 		failure.Reason, failure.Message = ReasonUnavailable, "the repeat was refused, which says nothing about the first call: "+failure.Message
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
@@ -77,6 +78,9 @@ func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv
 		return nil, err
 	case result == nil:
 		return nil, newError(ReasonUnavailable, "reply to call_id=%d has no result", reply.GetCallId())
+	case result.Error.GetReason() == ReasonUnauthenticated:
+		// As a status, it shows convertError whether only this gateway may have rejected the certificate.
+		return nil, apierror.FromProto(result.Error)
 	case result.Error != nil:
 		return nil, convertResultError(result.Error)
 	default:

@@ -6,7 +6,7 @@
 
 **Cause.** A repeat uses the token of its first call, and each failed repeat restarted the retention of that record.
 
-**Fix.** A failed repeat leaves the record as it is, so it ends after 10 to 30 minutes.
+**Fix.** A repeat that [cannot have committed](bug-client-forgets-an-unknown-write.md) leaves the record as it is, so it ends after 10 to 30 minutes.
 
 **Test.** `TestFailedRepeatsDoNotProlongTheRecordOfAWrite`.
 

@@ -9,3 +9,6 @@
 **Test.** `TestCertificateIsRejectedOnlyByMostGateways`.
 
 **Cost.** A denied caller makes a handshake with most gateways per call, and probes each up to four times a second.
+
+**Open connections.** A model's review found that a gateway also rejects a certificate in a reply, for up to a second until it closes the connection, and that this was still final. It now counts like the alert.
+`TestRejectionOfACertificateOnAnOpenConnectionIsNotFinal` failed before, against mock gateways. An invalid admin token stays final, because a lagging gateway answers `UNAVAILABLE` for it.

@@ -187,7 +187,7 @@ func (c *caller) verifyCertificate() (pki.Identity, pki.Validity, error) {
 	case errors.Is(err, pki.ErrNoCertificate):
 		return identity, validity, newUnauthenticatedError("the request has neither a client certificate nor an admin token")
 	case err != nil:
-		return identity, validity, newUnauthenticatedError("client certificate: %v", err)
+		return identity, validity, newUnauthenticatedError("%s%v", apierror.CertificateRejectionPrefix, err)
 	case identity.Role != pki.RoleOperator && identity.Role != pki.RoleClient:
 		return identity, validity, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
 			"certificate has role=%s, expected %s or %s", identity.Role, pki.RoleOperator, pki.RoleClient)

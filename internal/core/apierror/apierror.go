@@ -18,6 +18,9 @@ import (
 // Domain is the domain of the google.rpc.ErrorInfo that every status carries.
 const Domain = "registry.tessaly"
 
+// CertificateRejectionPrefix starts the message of an UNAUTHENTICATED error that depends on one gateway's CAs, deny list and clock.
+const CertificateRejectionPrefix = "client certificate: "
+
 const (
 	reasonPrefix = "ERROR_REASON_"
 	// shardKey is the ErrorInfo's metadata key for tessalyv1.Error.shard.
