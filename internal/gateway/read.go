@@ -22,6 +22,8 @@ const (
 	// readSize is what a read reserves at first for each shard's response. A larger response costs a
 	// second round trip to the replica.
 	readSize = 64 << 10
+	// maxTotalReadSize bounds the sum over all shards, which must fit into one connection's share of the smallest budget.
+	maxTotalReadSize = 8 << 20
 	// responseCopyCount covers a response in its decoded and its encoded form.
 	responseCopyCount = 2
 )
@@ -50,6 +52,8 @@ type admittedRead struct {
 	*reservation
 	gateway   *Gateway
 	principal *nodepb.Principal
+	// shardReadSize replaces readSize unless it is zero.
+	shardReadSize uint64
 }
 
 // holdResponse keeps memory for response, and only for it, until the caller has read it. It ends the read.
@@ -118,13 +122,14 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 // fetchWithinBudget calls fetch, which sends request, until the reservation holds the response. A replica
 // answers with only the size of a larger one.
 func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func() (*nodepb.ReadResponse, error)) (*nodepb.ReadResponse, error) {
-	for request.MaxResponseSize = readSize; ; {
+	initialSize := cmp.Or(r.shardReadSize, readSize)
+	for request.MaxResponseSize = initialSize; ; {
 		response, err := fetch()
 		if err != nil || response.GetRequiredSize() == 0 {
 			return response, err
 		}
 		// The margin lets the records grow between two attempts.
-		size := response.GetRequiredSize() + readSize
+		size := response.GetRequiredSize() + initialSize
 		if err := r.add(responseCopyCount * int64(size-request.GetMaxResponseSize())); err != nil {
 			return nil, err
 		}
@@ -165,11 +170,16 @@ func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead,
 	if err := access.RequireAny(registry.PermissionRead); err != nil {
 		return nil, g.metrics.denials.recordError(principal.GetName(), err)
 	}
-	reserved, err := g.admission.admit(ctx, g.admission.reads, principal, shardCount*readSize)
+	return g.admitRead(ctx, principal, shardCount)
+}
+
+func (g *Gateway) admitRead(ctx context.Context, principal *nodepb.Principal, shardCount int) (*admittedRead, error) {
+	shardReadSize := min(readSize, maxTotalReadSize/shardCount)
+	reserved, err := g.admission.admit(ctx, g.admission.reads, principal, shardCount*shardReadSize)
 	if err != nil {
 		return nil, err
 	}
-	return &admittedRead{gateway: g, reservation: reserved, principal: principal}, nil
+	return &admittedRead{gateway: g, reservation: reserved, principal: principal, shardReadSize: uint64(shardReadSize)}, nil
 }
 
 // readSlot authenticates the caller, runs a query on the shard of one slot, and returns what convert makes of the result.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -41,4 +43,18 @@ func TestLargeResponsesAreChargedToTheReadBudget(t *testing.T) {
 		read.release()
 	}
 	require.Zero(t, g.admission.reads.memory.GetUsedBytes(), "a reservation was not released")
+}
+
+func TestListingOfTheMostShardsFitsTheSmallestBudget(t *testing.T) {
+	budget.SetAvailableBytes(0)
+	defer budget.SetAvailableBytes(math.MaxInt64)
+	g := buildRefusingGateway(nil)
+	g.admission.refusedRequests = g.metrics.refusedRequests
+	read, err := g.admitRead(t.Context(), nil, token.MaxShardCount)
+	require.NoError(t, err)
+	defer read.release()
+	request := new(nodepb.ReadRequest)
+	_, err = read.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) { return new(nodepb.ReadResponse), nil })
+	require.NoError(t, err)
+	require.LessOrEqual(t, int64(request.GetMaxResponseSize())*token.MaxShardCount, read.byteCount.Load())
 }
