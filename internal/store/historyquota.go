@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,7 +44,9 @@ const (
 type historyQuota struct {
 	mutex      sync.Mutex
 	principals map[string]*historyUsage
-	state      historyState
+	// groupsByToken has the key in principals to which an admin token's entries are charged, for as long as that key exists.
+	groupsByToken map[string]string
+	state         historyState
 	// hasSpace is set once state.space holds a report, which may be an old one.
 	hasSpace   bool
 	updateTime time.Duration
@@ -76,7 +80,8 @@ func computeTokenGroup(principal *nodepb.Principal) uint64 {
 	if principal.GetAccount() == "" {
 		return 0
 	}
-	digest := sha256.Sum256([]byte(principal.GetAccount() + "\x00" + strings.Join(principal.GetScopes(), "\x00")))
+	scopes := slices.DeleteFunc(slices.Clone(principal.GetScopes()), func(scope string) bool { return !registry.IsReservedScope(scope) })
+	digest := sha256.Sum256([]byte(principal.GetAccount() + "\x00" + strings.Join(scopes, "\x00")))
 	return binary.BigEndian.Uint64(digest[:])
 }
 
@@ -88,11 +93,30 @@ func formatChargedPrincipal(principal string, tokenGroup uint64) string {
 	return "token:" + strconv.FormatUint(tokenGroup, 16)
 }
 
+// selectChargedPrincipal is formatChargedPrincipal, except that a token keeps its group if it removes a scope from its own account.
+func (q *historyQuota) selectChargedPrincipal(principal string, tokenGroup uint64) string {
+	if tokenGroup == 0 {
+		return principal
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	group := q.groupsByToken[principal]
+	if q.principals[group] == nil {
+		if q.groupsByToken == nil {
+			q.groupsByToken = make(map[string]string)
+		}
+		// The name may alias an entry.
+		group = formatChargedPrincipal(principal, tokenGroup)
+		q.groupsByToken[strings.Clone(principal)] = group
+	}
+	return group
+}
+
 // recordEntries charges committed entries to their principals, and returns their size.
 func (q *historyQuota) recordEntries(entries []*logentry.Entry) (totalBytes int64) {
 	for _, entry := range entries {
 		byteCount := int64(entry.SizeVT())
-		q.addBytes(formatChargedPrincipal(entry.GetPrincipal(), entry.GetTokenGroup()), byteCount)
+		q.addBytes(q.selectChargedPrincipal(entry.GetPrincipal(), entry.GetTokenGroup()), byteCount)
 		totalBytes += byteCount
 	}
 	return totalBytes
@@ -185,6 +209,7 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 		}
 	}
 	q.refusedBytes = refusedBytes
+	maps.DeleteFunc(q.groupsByToken, func(_, group string) bool { return q.principals[group] == nil })
 }
 
 // getShortage returns which of the principal's operations must be refused.

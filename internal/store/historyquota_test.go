@@ -200,3 +200,21 @@ func TestLargeWritesAreJudgedByTheLastReportOfAnAbsentVault(t *testing.T) {
 	}
 	require.True(t, vault.quota.getShortage("token:flood").IsFillingBacklog)
 }
+
+func TestChangeOfAnAccountsScopesGivesItsTokensNoNewAllowance(t *testing.T) {
+	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
+	tryWrite := func(name string, scopes ...string) bool {
+		vault.advanceOneStep()
+		return vault.tryWrite(vault.quota.selectChargedPrincipal(name, computeTokenGroup(&nodepb.Principal{Account: "job", Scopes: scopes})), 1<<20)
+	}
+	for range 160 {
+		tryWrite("token:first", "tessaly:read", "tessaly:write")
+	}
+	require.False(t, tryWrite("token:first", "tessaly:write"), "without one of its reserved scopes")
+	require.False(t, tryWrite("token:renewed", "ordinary", "tessaly:read", "tessaly:write"), "with another ordinary scope")
+	require.True(t, tryWrite("token:other", "tessaly:write:other/"))
+
+	vault.space.usableBytes, vault.now = 1<<30, vault.now+30*24*time.Hour
+	vault.advanceOneStep()
+	require.Empty(t, vault.quota.groupsByToken)
+}

@@ -120,7 +120,8 @@ func (r *replica) observeIndexUsage(now time.Duration, usage *nodepb.IndexUsage,
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
 func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
 	usage, debts, now := evaluated.submission.usage, &l.replica.store.debts, l.options.Clock.Monotonic()
-	quota := registry.Quota{History: l.replica.store.history.getShortage(formatChargedPrincipal(evaluated.Principal, evaluated.TokenGroup))}
+	history := &l.replica.store.history
+	quota := registry.Quota{History: history.getShortage(history.selectChargedPrincipal(evaluated.Principal, evaluated.TokenGroup))}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
 		l.replica.observeIndexUsage(now, evaluated.IndexUsage, l.index.limitBytes)
 		quota.Index = l.index.estimateCapacity()
