@@ -114,7 +114,7 @@ func (s restoreService) OpenRestore(ctx context.Context, request *tessalyv1.Open
 	}
 	if rejection := responses.findRejection(); rejection != nil {
 		// An overlapping job has finished on the first shard, but not on all.
-		if _, err = s.cancelJob(ctx, jobID, "a shard refused to open it"); err == nil {
+		if _, err = s.cancelJob(ctx, nil, jobID, "a shard refused to open it"); err == nil {
 			return nil, rejection
 		}
 	}
@@ -200,12 +200,13 @@ func (s restoreService) CancelRestore(ctx context.Context, request *tessalyv1.Ca
 	if _, err := s.getStatus(ctx, jobID); apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND {
 		return nil, err
 	}
-	return s.cancelJob(ctx, jobID, fmt.Sprintf("requested by %s", principal.GetName()))
+	return s.cancelJob(ctx, principal, jobID, fmt.Sprintf("requested by %s", principal.GetName()))
 }
 
-func (s restoreService) cancelJob(ctx context.Context, jobID, reason string) (*tessalyv1.RestoreStatus, error) {
+// cancelJob takes a nil principal for the gateway's own cancellation.
+func (s restoreService) cancelJob(ctx context.Context, principal *nodepb.Principal, jobID, reason string) (*tessalyv1.RestoreStatus, error) {
 	responses, err := s.callShards(ctx, s.gateway.getShards(), func(ctx context.Context, client nodepb.RestoreControlServiceClient, shard uint32) (*nodepb.RestoreJobsResponse, error) {
-		return client.CancelRestoreJob(ctx, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: reason})
+		return client.CancelRestoreJob(ctx, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: reason, Principal: principal})
 	})
 	if err := cmp.Or(err, responses.findRejection()); err != nil {
 		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "restore job=%s may still be open on some shards; cancel it again: %w", jobID, err)

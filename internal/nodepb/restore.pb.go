@@ -211,7 +211,9 @@ type CancelRestoreJobRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// Who cancels the job, and why. At most 1,024 bytes.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The operator who has asked a gateway for it, if any. The leader refuses one that is on its deny list.
+	Principal     *Principal `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *CancelRestoreJobRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *CancelRestoreJobRequest) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
 }
 
 type FinishRestoreJobRequest struct {
@@ -883,11 +892,12 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x14observed_commit_time\x18\x05 \x01(\x03R\x12observedCommitTime\"D\n" +
 	"\x15GetRestoreJobsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
-	"\x06job_id\x18\x02 \x01(\tR\x05jobId\"^\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\"\x98\x01\n" +
 	"\x17CancelRestoreJobRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"e\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x128\n" +
+	"\tprincipal\x18\x04 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\"e\n" +
 	"\x17FinishRestoreJobRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x1d\n" +
@@ -986,36 +996,37 @@ var file_internal_nodepb_restore_proto_depIdxs = []int32{
 	13, // 1: tessaly.node.v1.RestoreJobsResponse.jobs:type_name -> tessaly.logentry.v1.RestoreJobRow
 	14, // 2: tessaly.node.v1.OpenRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
 	15, // 3: tessaly.node.v1.OpenRestoreJobRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	16, // 4: tessaly.node.v1.ApplyLostRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	8,  // 5: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
-	9,  // 6: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
-	10, // 7: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
-	11, // 8: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
-	17, // 9: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
-	18, // 10: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
-	1,  // 11: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
-	2,  // 12: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	3,  // 13: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	2,  // 14: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	5,  // 15: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
-	7,  // 16: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
-	6,  // 17: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
-	4,  // 18: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
-	3,  // 19: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	0,  // 20: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 21: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 22: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 23: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	19, // 24: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
-	0,  // 25: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 26: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 27: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 28: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 4: tessaly.node.v1.CancelRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
+	16, // 5: tessaly.node.v1.ApplyLostRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	8,  // 6: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
+	9,  // 7: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
+	10, // 8: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
+	11, // 9: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
+	17, // 10: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
+	18, // 11: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
+	1,  // 12: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
+	2,  // 13: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	3,  // 14: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	2,  // 15: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	5,  // 16: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
+	7,  // 17: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
+	6,  // 18: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
+	4,  // 19: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
+	3,  // 20: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	0,  // 21: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 22: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 23: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 24: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	19, // 25: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
+	0,  // 26: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 27: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 28: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 29: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_restore_proto_init() }

@@ -43,6 +43,11 @@ type restoreRequest interface {
 	SizeVT() int
 }
 
+// operatorRequest is a restoreRequest that a gateway may send for an operator.
+type operatorRequest interface {
+	GetPrincipal() *nodepb.Principal
+}
+
 // restoreEvaluator is a function of package registry that evaluates one kind of call.
 type restoreEvaluator[Request restoreRequest] func(registry.Reader, registry.Environment, Request) (registry.RestoreOutcome, error)
 
@@ -60,6 +65,9 @@ func addRestoreTask[Request restoreRequest](call *restoreCall, task Task, reques
 	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
 		if call.response.GetError() != nil {
 			return registry.Outcome{NeedsNoEntry: true}, nil
+		}
+		if sent, ok := any(request).(operatorRequest); ok && slices.ContainsFunc(sent.GetPrincipal().GetDenyEntries(), call.store.options.IsDenied) {
+			return registry.Outcome{}, status.Errorf(codes.PermissionDenied, "the store's deny list has the certificate of principal=%q", sent.GetPrincipal().GetName())
 		}
 		outcome, err := evaluate(reader, environment, request)
 		if err != nil {
