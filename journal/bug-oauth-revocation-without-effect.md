@@ -9,6 +9,7 @@
 **Fix.** White space and a byte order mark around a native token are ignored. Other text around a well-formed token gives 400. So does a line break in any other secret: trimming that would be a guess, since an imported secret may have any bytes.
 
 A later such test put a tab after `Bearer`, which left an imported secret valid. Any white space now ends the scheme.
+A third found that only the first `tsr_` of the text was tried, and that an imported secret was not unwrapped if the text exceeded 8,192 bytes. Every position is tried now, and such a text is unwrapped (`TestOAuthRevokesAnImportedSecretWithTextAroundIt`).
 
 **Tests.** `TestOAuthRevocationOfASavedTokenTakesEffectOrFails` and `TestAnyWhiteSpaceMayFollowTheBearerScheme`.
 

@@ -2,12 +2,14 @@ package tests
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
@@ -17,7 +19,7 @@ func TestOAuthRevocationOfASavedTokenTakesEffectOrFails(t *testing.T) {
 	revokeToken := func(text string) (statusCode int) {
 		return caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(text), "Content-Type", formContentType).statusCode
 	}
-	for index, text := range []string{`"` + secret + `"`, "Bearer " + secret, secret + "\n" + secret, "imported-secret\n"} {
+	for index, text := range []string{`"` + secret + `"`, "Bearer " + secret, secret + "\n" + secret, "imported-secret\n", "my_tsr_token=" + secret, "tsr_" + secret} {
 		assert.Equal(t, http.StatusBadRequest, revokeToken(text), "index=%d", index)
 	}
 	c.requireValid(secret)
@@ -31,7 +33,10 @@ func TestOAuthRevokesAnImportedSecretWithTextAroundIt(t *testing.T) {
 	revokeToken := func(text string) (statusCode int) {
 		return caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(text), "Content-Type", formContentType).statusCode
 	}
-	for secret, text := range map[string]string{"first": " first", "second": "\ufeffsecond ", "third": `"third"`, "fourth": `bearer  "fourth"`, "'fifth'": "'fifth'"} {
+	longest := strings.Repeat("s", token.MaxImportedLength)
+	for secret, text := range map[string]string{
+		"first": " first", "second": "\ufeffsecond ", "third": `"third"`, "fourth": `bearer  "fourth"`, "'fifth'": "'fifth'", longest: "Bearer " + longest,
+	} {
 		c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
 		assert.Equal(t, http.StatusOK, revokeToken(text))
 		c.requireInvalid(secret, client.InvalidRevoked)

@@ -97,6 +97,9 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	if _, err := token.ParseID(unwrapped); err == nil {
 		return newArgumentError("the token parameter is a token ID, expected the token itself")
 	}
+	if _, isPossible := token.IdentifySecret(tokenString); !isPossible {
+		tokenString = unwrapped
+	}
 	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
 		result, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
 		// An imported secret may itself have quotes or spaces. A caller with a prefix is denied the text that no token has.
@@ -114,14 +117,17 @@ func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
 	return access.RequireAny(registry.PermissionRevoke)
 }
 
-// findNativeToken returns the well-formed token that starts at the first token.Prefix of text.
+// findNativeToken returns the first well-formed token in text.
 func findNativeToken(text string) (found string, isFound bool) {
-	start := strings.Index(text, token.Prefix)
-	if start < 0 || len(text) < start+token.Length {
-		return "", false
+	for ; len(text) >= token.Length; text = text[1:] {
+		if !token.HasNativePrefix(text) {
+			continue
+		}
+		if _, err := token.Parse(text[:token.Length]); err == nil {
+			return text[:token.Length], true
+		}
 	}
-	_, err := token.Parse(text[start : start+token.Length])
-	return text[start : start+token.Length], err == nil
+	return "", false
 }
 
 // parseOAuthRequest returns the caller's credentials and the token parameter. It never takes a token from the
