@@ -14,3 +14,4 @@
 
 **Cost.** A reissue that continues after the sweep needs a new list. Each recreated account takes two fsyncs and the look-up of its request ID. A new list shows an account that an earlier release reissued as `deleted`.
 An independent model-run test confirmed that. Such an entry equals an operator's, so the list cannot be right for both, and it errs toward issuing nothing.
+The file of secrets is no evidence either: a run recreates the accounts of a whole batch before it writes one. `TestNewListContinuesTheReissueOfAnEarlierRelease` is marked as expected to fail, and checks the runbook's remedy.

@@ -13,4 +13,9 @@
 
 **Cost.** A blocked principal can revoke no never-imported secret, and its revocation of an imported one outside the range takes effect but is `UNAVAILABLE`. Once a shard has a wildcard, `vault revocations` reads all of its markers.
 
-**Open.** A second model-run test reported that `UNAVAILABLE`, which lasts until the block ends. Ignoring the denial would acknowledge a revocation without its wildcard, and a wildcard's prefixes cannot exclude a range. It is the expected failure in the first test.
+**Open.** A second model-run test reported that `UNAVAILABLE`, which lasts until the block ends. Ignoring the denial would acknowledge a revocation without its wildcard, and a wildcard's prefixes cannot exclude a range. It is the expected failure in the first test. Two more options were rejected without being built:
+
+- Listing the prefixes outside the range needs no new format, but takes dozens for each character of the blocked prefix, in a permanent row on every shard for each secret. No quota covers those rows, and their writer is the suspect. The restore could also recreate a native token whose secret's revocation was acknowledged.
+- Allowing the wildcard for an imported secret brings the first bug back: a blocked principal could reach a deleted token through an import of its digest outside the range.
+
+A revocation by `token_id` is acknowledged.

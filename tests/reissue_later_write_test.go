@@ -1,6 +1,8 @@
 package tests
 
 import (
+	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestReissueFollowsRestoredAccountsAndLaterDocuments(t *testing.T) {
@@ -34,4 +37,22 @@ func TestReissueFollowsRestoredAccountsAndLaterDocuments(t *testing.T) {
 	s.requireValid(secrets[restored.TokenID].Token)
 	assert.NotContains(t, secrets, replaced.TokenID)
 	assert.NotContains(t, secrets, replacedLater.TokenID)
+}
+
+// An earlier release has recreated the account with this batch, and was interrupted before it issued a token.
+func TestNewListContinuesTheReissueOfAnEarlierRelease(t *testing.T) {
+	s := startReissueScenario(t, devcluster.Options{})
+	victim := s.createAccountWithToken("app", "read")
+	s.writeAsSuspect(client.RevokeAccount{Name: "app"})
+	_, err := s.operator.WriteBatch(s.ctx, []client.Operation{client.DeleteAccount{Name: "app"}, client.CreateAccount{Name: "app", Scopes: []string{"read"}}})
+	require.NoError(t, err)
+	s.listRevocations()
+	secrets := s.reissueTokens(exitSuccess)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, secrets, victim.TokenID) })
+
+	// The runbook's remedy also removes the revisions, since the old tokens may be swept meanwhile.
+	list, err := os.ReadFile(s.listPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(s.listPath, regexp.MustCompile(`,"(skip_reason|revision)":"?\w+"?`).ReplaceAll(list, nil), 0o600))
+	s.requireValid(s.reissueTokens(exitSuccess)[victim.TokenID].Token)
 }
