@@ -36,10 +36,12 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
+- [The Go client forgot a write whose outcome was unknown](bug-client-forgets-an-unknown-write.md)
 - [The Go client kept a rotated admin token for a request ID](bug-client-keeps-rotated-admin-token.md)
 - [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
 - [After a corrected clock step, valid tokens counted as expired](bug-clock-step-expires-valid-tokens.md)
 - [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
+- [A committed write was answered `PERMISSION_DENIED`](bug-committed-write-answered-as-denied.md)
 - [A committed rotation exited with the code of a rejection](bug-committed-write-exits-as-rejected.md)
 - [Compactions filled all three disks](bug-compactions-fill-all-disks.md)
 - [A concurrent bootstrap crashed a node](bug-concurrent-bootstrap-panicked.md)
@@ -48,6 +50,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Moves and snapshots could fill a store's disk](bug-copies-filled-a-disk.md)
 - [A copy that was put back from a backup lacked later holds](bug-copy-from-a-backup-lacked-holds.md)
 - [A copy had a lost revocation after its one report](bug-copy-had-a-revocation-after-its-report.md)
+- [A crash after an epoch's image lost the stores' backlog](bug-crash-after-an-epochs-image-lost-the-backlog.md)
 - [A store in a crash loop was never replaced](bug-crash-loop-was-never-replaced.md)
 - [A damaged object in a bucket was never reported or repaired](bug-damaged-bucket-object.md)
 - [A flipped bit in metadata-applied stopped the intact replicas](bug-damaged-metadata-applied.md)
@@ -56,8 +59,11 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [One deleted imported token rejected a whole batch of rotations](bug-deleted-import-rejects-a-batch-of-rotations.md)
 - [A deleted token kept a trusted quarantine from ending](bug-deleted-token-prolonged-a-quarantine.md)
 - [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
+- [An operator that the stores denied could open and cancel restores](bug-denied-operator-opens-restore.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
+- [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
+- [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
 - [A drain ended early after a restart](bug-drain-ends-early-after-a-restart.md)
 - [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
@@ -77,8 +83,10 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
 - [A gateway kept loading from a store with a stalled disk](bug-gateway-loads-from-stalled-store.md)
 - [Held issuances were repeated every 25 ms](bug-held-issuances-have-no-backoff.md)
+- [An HTTP/2 client that wrote before it read was deadlocked](bug-http2-client-that-writes-first-deadlocks.md)
 - [Unread HTTP/2 control frames were outside the memory budgets](bug-http2-control-frames-unbounded.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
+- [The check of an image repeated for ever, or waited without an alarm](bug-image-check-repeated-or-waited-silently.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
 - [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
 - [`--expected-revision 010` meant revision 8](bug-integer-flags-were-octal.md)
@@ -95,6 +103,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A crash at the end of a joint configuration left a shard without a leader](bug-leaderless-after-joint-exit.md)
 - [The revocation of a leaked secret left it valid](bug-leaked-secret-stays-valid.md)
 - [An answer from a lease depended on clocks](bug-leases-depend-on-clocks.md)
+- [A listing over about 390 shards never fitted the smallest budget](bug-listing-exceeds-the-smallest-budget.md)
 - [A store's failure ended a plan or approval](bug-live-rows-not-resumed.md)
 - [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
@@ -118,7 +127,9 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
 - [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
+- [Later writes hid the rows that an image lacked](bug-overwritten-rows-hid-a-wrong-image.md)
 - [A repeated revocation by secret was blocked by its own reservation](bug-own-reservation-blocks-repeated-revocation.md)
+- [A pause of the gateway counted as a check stream's backlog](bug-pause-counted-as-check-backlog.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
 - [The plan of a refilling copy omitted a principal's earlier writes](bug-plan-omitted-earlier-writes.md)
@@ -134,7 +145,9 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Repeated reboots made an intact disk count as older](bug-reboots-make-disk-older.md)
 - [A rebuild that met an unreadable segment forgot request IDs](bug-rebuild-forgot-request-ids.md)
 - [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
+- [A rebuild took an unchecked image](bug-rebuild-took-an-unchecked-image.md)
 - [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
+- [The cost of a refill grew with the square of the epochs](bug-refill-cost-grew-with-the-square-of-the-epochs.md)
 - [The refill of one shard delayed the others](bug-refill-of-one-shard-delayed-the-others.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
 - [An empty copy archived no new write until it had every epoch](bug-refill-took-the-newest-epoch-last.md)
@@ -163,11 +176,13 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
+- [A reboot left no seal after a voter's restart](bug-restarted-voter-counted-as-stopping.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
 - [One restore did not recreate a revoked token's record](bug-restore-lacked-a-revoked-token.md)
 - [A refused restore blamed the vault's copies for the stores' release](bug-restore-refusal-blamed-the-copies.md)
 - [A restore removed a token that was imported after its fence](bug-restore-removed-later-import.md)
 - [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
+- [Two fixes failed beside stores of release 31139cc](bug-restored-fixes-failed-beside-the-earlier-release.md)
 - [A client's repeats used up its revocation limit](bug-retries-used-up-the-revocation-limit.md)
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
 - [A revocation by SHA-256 bypassed rules of a revocation by ID](bug-revocation-by-digest-bypasses-rules.md)
@@ -178,6 +193,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
 - [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
 - [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
+- [A change of its account's scopes gave an admin token a new history quota](bug-scope-change-resets-history-quota.md)
 - [A seal resumed the history that a recovery had abandoned](bug-seal-outlived-a-recovery.md)
 - [A second acceptance skipped the revocations that the first recovery lost](bug-second-acceptance-skipped-revocations.md)
 - [The tokens of a restored and deleted account were swept early](bug-second-deletion-swept-early.md)
@@ -191,11 +207,13 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
 - [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
+- [A stalled refill delayed lost revocations](bug-stalled-refill-delayed-revocations.md)
 - [Writes to a stalled shard blocked those to the others](bug-stalled-shard-keeps-cpu-shares.md)
 - [A snapshot with a stalled disk never ended](bug-stalled-snapshots.md)
 - [One stalled upload stopped a shard's archiving](bug-stalled-upload-stopped-archiving.md)
 - [The client probed its standby once](bug-standby-probed-once.md)
 - [A starting vault node planned only some shards](bug-starting-vault-node-listed-some-shards.md)
+- [A learner on a full store kept every other learner from voting](bug-stuck-learner-blocked-promotion.md)
 - [A superseded process reported a revoked token as valid](bug-superseded-process-answers.md)
 - [A restore's target time could expire while the job ran](bug-target-expired-during-a-restore.md)
 - [`/v1/auth` accepted a token followed by U+00A0](bug-token-followed-by-unicode-space.md)
@@ -208,6 +226,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
 - [The command line accepted a lifetime below the minimum](bug-ttl-below-the-minimum.md)
 - [Manifests of two chains in one directory passed for one chain](bug-two-chains-in-one-directory.md)
+- [Two epochs of a vault outage stayed unrestorable](bug-two-epochs-stayed-unrestorable.md)
 - [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
@@ -222,5 +241,6 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
 - [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
+- [The comparison across a gap misjudged images](bug-wrong-image-before-a-recovery.md)
 - [A wrong image was confirmed by a copy of itself](bug-wrong-image-confirmed-itself.md)
 - [A wrong image without earlier history was never detected](bug-wrong-image-without-earlier-history.md)
