@@ -27,30 +27,40 @@ func requireExercised(t *testing.T, report *verify.Report, names ...string) {
 	}
 }
 
+// addLeaseRuns returns the arguments of each run by its name, with leases and without. The race detector makes a run
+// several times as long, so with it only those of raceRunNames get leases.
+func addLeaseRuns(runs map[string]string, raceRunNames ...string) map[string]string {
+	allRuns := maps.Clone(runs)
+	for name, arguments := range runs {
+		if !hasRaceDetector() || slices.Contains(raceRunNames, name) {
+			allRuns[name+", with leases"] = arguments + " --leases"
+		}
+	}
+	return allRuns
+}
+
 // TestSeededFaults is the short fault suite. A slow machine fits fewer episodes into each run. Never change a
 // seed or a duration to make it pass.
 func TestSeededFaults(t *testing.T) {
 	t.Parallel()
-	for name, arguments := range map[string]string{
-		"processes":              "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
-		"network":                "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
-		"processes, with leases": "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage --leases",
-		"network, with leases":   "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock --leases",
-		"disks":                  "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
-		"older majority":         "--seed 4 --duration 3s --faults older-majority",
-		"replacements":           "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
-		"membership":             "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
-	} {
+	for name, arguments := range addLeaseRuns(map[string]string{
+		"processes":      "--seed 1 --duration 20s --faults kill,kill-all,restart,pause,zone-loss,vault-outage",
+		"network":        "--seed 2 --duration 20s --faults partition,one-way,partial-partition,delay,clock",
+		"disks":          "--seed 3 --duration 20s --faults reboot,empty-disk,older-disk,vault-empty-disk,slow-disk",
+		"older majority": "--seed 4 --duration 3s --faults older-majority",
+		"replacements":   "--seed 6 --duration 10s --faults wrong-clock-start,replace-disks",
+		"membership":     "--seed 5 --duration 10s --faults drain,rejoin,kill,partition --nodes-per-zone 2",
+	}, "processes", "network") {
 		t.Run(name, func(t *testing.T) { requireVerification(t, arguments) })
 	}
 }
 
-// TestSeededFaultsThatLoseWrites has the two longest runs of the short fault suite.
+// TestSeededFaultsThatLoseWrites has the longest runs of the short fault suite.
 func TestSeededFaultsThatLoseWrites(t *testing.T) {
-	arguments := map[string]string{
+	arguments := addLeaseRuns(map[string]string{
 		"forced recovery": "--seed 7 --duration 3s --faults force-recovery --gateways-per-zone 1",
 		"trusted disk":    "--seed 2 --duration 2s --faults trust-disk --gateways-per-zone 1",
-	}
+	})
 	runLongSubtests(t, slices.Collect(maps.Keys(arguments)), func(t *testing.T, name string) { requireVerification(t, arguments[name]) })
 }
 
