@@ -177,14 +177,14 @@ func (i *Injector) overrideQuorum(ctx context.Context, injected *injection, loss
 	wakeup.Sleep(ctx, outageTime)
 	injected.Loss = &history.Interval{Start: lossStart, End: i.Recorder.Now()}
 	return i.requireStep(ctx, history.AwaitRecovery, func(ctx context.Context) error {
+		if err := i.repeatCommand(ctx, command...); err != nil {
+			return err
+		}
 		// The checkers require the revocations of every copy from the acceptance on, so all must be reachable by then.
 		for _, name := range i.listNodes(devcluster.RoleVault, "") {
 			if err := i.Cluster.WaitUntilReady(ctx, name); err != nil {
 				return err
 			}
-		}
-		if err := i.repeatCommand(ctx, command...); err != nil {
-			return err
 		}
 		if err := pollUntilSuccess(ctx, func(ctx context.Context) error { return i.advanceRecovery(ctx, &injected.Fault) }); err != nil {
 			return err
