@@ -104,6 +104,26 @@ func TestStalledShardDoesNotStopAWriteStream(t *testing.T) {
 	})
 }
 
+// overloadRefusals bounds how often saturated CPUs refuse a write that was sent after those to a stalled shard.
+type overloadRefusals struct {
+	firstTime time.Time
+	// lateCount counts the refusals from startupDuration after firstTime on.
+	lateCount int
+}
+
+// recordRefusal fails the test if the refusals continue after the stalled writes must have given up their shares of the CPUs.
+func (r *overloadRefusals) recordRefusal(t *testing.T) {
+	// Starting those writes can saturate a slow machine, but none is queued for over 1 s, and their shard counts as stalled 200 ms later.
+	// A later refusal follows 1 s in an otherwise empty queue, so maxLateCount allows a starved gateway 3 s more for those 200 ms.
+	const startupDuration, maxLateCount = 1200 * time.Millisecond, 3
+	if r.firstTime.IsZero() {
+		r.firstTime = time.Now()
+	} else if time.Since(r.firstTime) > startupDuration {
+		r.lateCount++
+	}
+	require.LessOrEqual(t, r.lateCount, maxLateCount, "the writes to the stalled shard have kept their shares of the CPUs")
+}
+
 // writePastStalledShard returns an error unless a write to healthyAccount commits while the earlier writes of its stream wait.
 func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccount string) error {
 	const stalledCount, healthyCallID = transport.MaxPublicStreams + 1, 0
@@ -123,6 +143,7 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 	stream, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")).WriteStream(ctx)
 	require.NoError(c.t, err)
 	require.NoError(c.t, stream.Send(request))
+	var healthyRefusals overloadRefusals
 	for refusedCount := 0; ; {
 		message, err := stream.Recv()
 		require.NoError(c.t, err)
@@ -133,7 +154,7 @@ func writePastStalledShard(c *testCluster, stalledStores []string, healthyAccoun
 			case isHealthy && refusedCount == stalledCount:
 				return errors.New("every write to the stalled shard was refused, expected that some wait")
 			case isHealthy && strings.Contains(failure.GetMessage(), overload.ErrOverloaded.Error()):
-				// Starting the other writes can saturate a slow machine. If they keep their shares, the refusals last until one times out.
+				healthyRefusals.recordRefusal(c.t)
 				require.NoError(c.t, stream.Send(&tessalyv1.WriteStreamRequest{Calls: request.GetCalls()[stalledCount:]}))
 			case isHealthy:
 				require.Nil(c.t, failure)
