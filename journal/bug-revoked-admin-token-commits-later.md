@@ -37,7 +37,7 @@ released. A fenced write goes back to its gateway, which checks the token again.
 *and* its gateway's clock is wrong. A new leader has no fence, so a gateway also checks again when it has learned of a leader since the last check.
 
 A client certificate's writes now have the deadline too. An operator is authenticated again after a wait, but has no deadline, so that wrong clocks cannot lock it out. A token that expires, or that a restore removes, still has the deadline, which is now 1.5 s.
-So does the second of two overlapping withdrawals. The last section closes these cases, except for the restore.
+So does the second of two overlapping withdrawals. Later sections close these cases.
 
 The first version fenced the whole account for any of its tokens. An independent model-run test showed that 12 revocations per second then starved the account's valid token. A fence now names only the tokens that lose a permission
 (`TestWithdrawalsOfOtherTokensDoNotStarveAnAdminToken`). The same test showed that a fallback of 2.1 s outlasted the Go client's first attempt, so that the wait began again.
@@ -65,4 +65,15 @@ A further test restarted the revoking gateway, which then knew no span. So it mu
 **Cost.** About 120 bytes in each request of a certificate between nodes. A deny list that only gateways have does not stop such a write. One permanent row for each such name, which earlier releases store without reading it. A later write of that account's scopes delays its tokens by about 100 ms, at most once in 2.5 s.
 At first each did, and an independent model-run test starved a valid token with 20 unchanged updates a second. They now share the fence of the removal (`TestRequestsThatWithdrawNothingShareTheFenceOfAnEarlierOne`).
 
-**Open.** A restore adds no fence, so the write of a token that it removes keeps its deadline, unless the job blocks that token. No fix was tried. `TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken` is marked as expected to fail.
+## Restores
+
+A restore added no fence, so the write of a token that it removed could commit after the job had finished. The job's shards finish independently, so a fence at each one's end could precede the removal on another.
+
+**Fix.** A step that changes an account with a scope to write or revoke, or one of its tokens, sets a flag in the job's row. After the last step, the copy that finishes the shard first waits until the deadlines of such writes have passed.
+The flag survives a change of leader or of copy. Waiting in every job would need no flag, but would slow the restores that touch no admin account.
+
+**Not covered.** Clocks that disagree prolong the deadlines, and the wait does not follow. A cancelled job, and a vault node or leader of an earlier release, do not wait.
+
+**Test.** `TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished`, on processes. It replaces a marked test that required a refusal from the step on, which no withdrawal provides: each promises it from its return.
+
+**Cost.** 1.6 s for such a restore.

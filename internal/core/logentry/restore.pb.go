@@ -44,9 +44,11 @@ type RestoreJobRow struct {
 	Report               *v1.RestoreReport `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
 	CancelReason         string            `protobuf:"bytes,12,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
 	// The job has finished on this shard, and is one of RestoreFencesRow.blocks.
-	Blocking      bool `protobuf:"varint,13,opt,name=blocking,proto3" json:"blocking,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Blocking bool `protobuf:"varint,13,opt,name=blocking,proto3" json:"blocking,omitempty"`
+	// A step has changed an account that had a scope to write or revoke, or one of its tokens.
+	ChangedAdminAccount bool `protobuf:"varint,14,opt,name=changed_admin_account,json=changedAdminAccount,proto3" json:"changed_admin_account,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreJobRow) Reset() {
@@ -166,6 +168,13 @@ func (x *RestoreJobRow) GetCancelReason() string {
 func (x *RestoreJobRow) GetBlocking() bool {
 	if x != nil {
 		return x.Blocking
+	}
+	return false
+}
+
+func (x *RestoreJobRow) GetChangedAdminAccount() bool {
+	if x != nil {
+		return x.ChangedAdminAccount
 	}
 	return false
 }
@@ -466,7 +475,7 @@ var File_internal_core_logentry_restore_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\n" +
-	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\x92\x04\n" +
+	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\xc6\x04\n" +
 	"\rRestoreJobRow\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12.\n" +
@@ -484,7 +493,8 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	" \x01(\bR\x14cursorAccountSkipped\x121\n" +
 	"\x06report\x18\v \x01(\v2\x19.tessaly.v1.RestoreReportR\x06report\x12#\n" +
 	"\rcancel_reason\x18\f \x01(\tR\fcancelReason\x12\x1a\n" +
-	"\bblocking\x18\r \x01(\bR\bblocking\"\x88\x01\n" +
+	"\bblocking\x18\r \x01(\bR\bblocking\x122\n" +
+	"\x15changed_admin_account\x18\x0e \x01(\bR\x13changedAdminAccount\"\x88\x01\n" +
 	"\x10RestoreFencesRow\x129\n" +
 	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\x129\n" +
 	"\x06blocks\x18\x02 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06blocks\"\x98\x01\n" +

@@ -88,7 +88,7 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	if a.job.CursorAccountSkipped = wasSkipped || a.skipIfReplaced(steps[0].GetTargetUid()); a.job.GetCursorAccountSkipped() {
 		return
 	}
-	firstMutation := len(a.mutations)
+	firstMutation, wasAdmin := len(a.mutations), slices.ContainsFunc(a.live.GetScopes(), allowsWrites)
 	for _, step := range steps {
 		switch {
 		case step.GetRemoveToken() != nil:
@@ -104,6 +104,7 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 	}
 	if len(a.mutations) > firstMutation {
 		a.recordOperation(a.name, firstMutation)
+		a.job.ChangedAdminAccount = a.job.GetChangedAdminAccount() || wasAdmin
 	}
 }
 

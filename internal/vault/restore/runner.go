@@ -12,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -101,8 +102,21 @@ func (r *runner) attempt(ctx context.Context) (isClosed bool, err error) {
 	if err := r.applyJob(ctx, job); err != nil {
 		return false, err
 	}
+	if err := r.waitForAuthorizedWrites(ctx); err != nil {
+		return false, err
+	}
 	_, err = callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FinishRestoreJob, &nodepb.FinishRestoreJobRequest{Shard: number, JobId: job.GetJobId(), KeepBlock: true})
 	return err == nil, err
+}
+
+// waitForAuthorizedWrites follows the last step. It returns once no shard can evaluate a write of an admin token from which
+// a step, of any copy, has taken access.
+func (r *runner) waitForAuthorizedWrites(ctx context.Context) error {
+	job, err := r.manager.options.FindLeader.getJob(ctx, r.shard.GetNumber(), r.approval.GetJobId())
+	if err != nil || !job.GetChangedAdminAccount() {
+		return err
+	}
+	return sleep(ctx, registry.AuthorizationLifetime+clock.MaxSkew)
 }
 
 func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) error {
