@@ -8,9 +8,23 @@
 
 **Fix.** It takes a damaged frame from another copy, if that one's entries have the indexed commit times, and continues after it. Any other error, such as a bucket's timeout, fails the transfer, which the operator repeats.
 
-**Still open** if no reachable copy can read the frame: only its own IDs are then missing. A shard whose lost frame had request R, and one whose lost frame had another, have the same rows. Refusing the state would lose every
-write since that frame instead, and refusing every write for 16 minutes would prolong the outage.
-
-**Tests.** `TestRequestIDsOfALostSegmentComeFromAnotherCopy`, `TestPeerReaderReturnsExactlyTheRequestedEntries`. `TestRequestIDsOfASegmentThatNoCopyCanReadAreKept` is expected to fail.
+**Tests.** `TestRequestIDsOfALostSegmentComeFromAnotherCopy`, `TestPeerReaderReturnsExactlyTheRequestedEntries`.
 
 **Cost.** One call to another copy for each damaged frame.
+
+## IDs that no copy has
+
+This was first left open: refusing the state would lose every write since the frame, and refusing every write for 16 minutes would prolong the outage. A model-run review pointed out that only possible repeats need a refusal, and that
+the oldest IDs over 256 MiB were dropped silently. So were those from before a gap.
+
+**Fix.** In place of the missing rows the vault sends one marker row in their time bucket, which expires with that bucket. For 16 minutes after a recovery, a leader that finds a marker refuses each operation without a stored result, with `UNAVAILABLE`.
+It spares revocations, and requests whose generated ID is newer than the recovery, which includes all without an ID. Only the leader evaluates, so replicas of different releases cannot diverge. An earlier release ignores the marker.
+A field of the recovery row would be more direct, but that row is written before the vault has read the entries.
+
+**Not covered.** The IDs from before an earlier recovery within those 16 minutes, and from before a gap that is not permanent yet (`TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, expected to fail). Marking the first would make every repeated recovery refuse callers' own IDs; that was not tried.
+Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end.
+
+**Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and the unmarked `TestRequestIDs...AreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
+succeeded in 2 of 2 runs without the refusal, and was refused in 3 of 3 with it. That run is not among the tests, because it races with the vault's detection of the damage.
+
+**Cost.** Each write with a request ID reads the recovery row. After such a rebuild, a caller that chooses its own IDs can only revoke on that shard for 16 minutes.

@@ -63,8 +63,10 @@ type evaluator struct {
 	access Access
 	// tokenGenerationTime is that of the request.
 	tokenGenerationTime int64
-	// recovery is nil until an issuance has read it.
+	// recovery is nil until loadRecovery has read it.
 	recovery *logentry.RecoveryRow
+	// mayBeLostRequest is the result of mayHaveLostRequest.
+	mayBeLostRequest bool
 	// accounts caches the accounts that the request has read, with its changes.
 	accounts map[string]*cachedAccount
 	// revokedRanges holds the prefixes whose tokens the request has revoked.
@@ -155,6 +157,9 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, error) {
 	if e.mutationBytes >= maxMutationBytes {
 		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
+	}
+	if err := e.checkNotLostRequest(operation); err != nil {
+		return effect{}, err
 	}
 	if err := e.checkQuota(operation); err != nil {
 		return effect{}, err

@@ -179,10 +179,7 @@ func (e *evaluator) checkNotRepeatedInQuarantine(request *tessalyv1.IssueTokenRe
 	if request.GetTtl() != nil {
 		return nil
 	}
-	if e.recovery == nil {
-		e.recovery = e.getRecovery()
-	}
-	if through := GetQuarantinedThrough(e.recovery); through == 0 || account.GetCreatedSequence() <= through || e.tokenGenerationTime > e.recovery.GetMissingUntil() {
+	if through := GetQuarantinedThrough(e.loadRecovery()); through == 0 || account.GetCreatedSequence() <= through || e.tokenGenerationTime > e.recovery.GetMissingUntil() {
 		return nil
 	}
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,

@@ -86,6 +86,7 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 		}
 		return Outcome{Results: results, NeedsNoEntry: true}
 	}
+	e.mayBeLostRequest = e.mayHaveLostRequest(retained, request.GetRequestId())
 	outcome, isNew := e.evaluateOperations(request.GetOperations(), repeat), row == nil
 	if isNew {
 		row = &logentry.RequestRow{Fingerprint: request.GetFingerprint(), CommitTime: e.CommitTime, Results: make([]*logentry.RequestResult, len(outcome.Results))}

@@ -17,6 +17,9 @@ import (
 // OrderedPrefixLength is the number of leading characters by which a store orders the rows of request IDs.
 const OrderedPrefixLength = 10
 
+// TagLength is the length of a tag that is not empty.
+const TagLength = 8
+
 const (
 	randomOffset = 6
 	hashOffset   = 16
@@ -46,6 +49,11 @@ func GetTime(requestID string) int64 {
 	return 0
 }
 
+// GetPrefixTime is GetTime for an ID that starts with a result of Generate, as that of a batch's later part does.
+func GetPrefixTime(requestID string) int64 {
+	return GetTime(requestID[:min(len(requestID), encoding.EncodedLen(idSize))])
+}
+
 // RemoveTime returns a result of Generate for which GetTime is zero.
 func RemoveTime(requestID string) string {
 	id := decodeID(requestID)
@@ -71,9 +79,18 @@ func decodeID(requestID string) []byte {
 	return nil
 }
 
-// AddTag appends a tag, which may be empty, to a result of Generate.
+// IsGeneratedForOthers reports whether requestID is a result of AddTag for other records than those of operations. Without a
+// tag, it could be an ID of the second release's client, which has random bits in place of the hash.
+func IsGeneratedForOthers(requestID string, operations ...*tessalyv1.Operation) bool {
+	id, tag, hasTag := strings.Cut(requestID, tagSeparator)
+	// A caller's hexadecimal ID decodes too.
+	return hasTag && (tag == "" || len(tag) == TagLength) && strings.Trim(id, "0123456789ABCDEF") != "" &&
+		IsGenerated(id) && !IsGeneratedFor(id, operations...)
+}
+
+// AddTag appends a tag, which is empty or has TagLength characters, to a result of Generate.
 func AddTag(requestID, tag string) string {
-	return strings.TrimSuffix(requestID+tagSeparator+tag, tagSeparator)
+	return requestID + tagSeparator + tag
 }
 
 // GetTag returns the tag of a result of AddTag.

@@ -4,10 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
+
+// SetMaxRecentRequestBytes lasts until the end of t, which must not be parallel.
+func SetMaxRecentRequestBytes(t *testing.T, byteCount int) {
+	previous := maxRecentRequestBytes
+	t.Cleanup(func() { maxRecentRequestBytes = previous })
+	maxRecentRequestBytes = byteCount
+}
 
 // AdvanceSegmentIDs makes this process allocate IDs as if its system clock were ahead by offset.
 func (a *Archive) AdvanceSegmentIDs(offset time.Duration) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -37,17 +38,54 @@ func (f *fixture) listRequestIDs(fallbacks ...history.EntryReader) (requestIDs [
 	return requestIDs
 }
 
+func (f *fixture) readIntactCopy(_ context.Context, first, last uint64) ([][]byte, error) {
+	return f.log.Entries[first-1 : last], nil
+}
+
 func TestRequestIDsOfALostSegmentComeFromAnotherCopy(t *testing.T) {
 	f := newLostRequestFixture(t)
 	readOtherHistory := func(context.Context, uint64, uint64) ([][]byte, error) { return f.log.Entries[:1], nil }
-	readIntactCopy := func(_ context.Context, first, last uint64) ([][]byte, error) {
-		return f.log.Entries[first-1 : last], nil
-	}
-	require.Equal(t, archivedRequestIDs, f.listRequestIDs(readOtherHistory, readIntactCopy))
+	require.Equal(t, archivedRequestIDs, f.listRequestIDs(readOtherHistory, f.readIntactCopy))
 }
 
-func TestRequestIDsOfASegmentThatNoCopyCanReadAreKept(t *testing.T) {
-	actual := newLostRequestFixture(t).listRequestIDs()
-	require.Subset(t, actual, []string{"a", "c"})
-	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Equal(expected, archivedRequestIDs, actual) })
+// getLostRequestsValue returns the value that listRequestIDs has in place of the lost request IDs of the entry at sequence.
+func (f *fixture) getLostRequestsValue(sequence uint64) string {
+	commitTime, err := f.shard.GetCommitTime(sequence)
+	require.NoError(f, err)
+	_, value := registry.BuildLostRequestsRow(commitTime)
+	return string(value)
+}
+
+func TestRequestIDsOfASegmentThatNoCopyCanReadAreReportedAsLost(t *testing.T) {
+	f := newLostRequestFixture(t)
+	require.ElementsMatch(t, []string{"a", f.getLostRequestsValue(2), "c"}, f.listRequestIDs())
+}
+
+func TestRequestIDsOfARecentPermanentGapAreReportedAsLost(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(1)
+	f.skip(2)
+	gap := f.shard.ListGaps()[0]
+	require.NoError(t, f.shard.MarkGapPermanent(t.Context(), gap))
+	lostValue := f.getLostRequestsValue(gap.Last.GetSequence())
+	require.Contains(t, f.listRequestIDs(), lostValue)
+
+	f.clock.Advance(2 * registry.RequestRetention)
+	require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(&logentry.Entry{CommitTime: f.clock.Now().UnixNano()})}))
+	require.NotContains(t, f.listRequestIDs(), lostValue)
+}
+
+// The gap before an epoch has the same effect.
+func TestRequestIDsBeforeAnyRecentGapAreReportedAsLost(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(1)
+	f.skip(2)
+	expectedValue, actual := f.getLostRequestsValue(f.shard.GetHead().GetSequence()), f.listRequestIDs()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, actual, expectedValue) })
+}
+
+func TestRequestIDsOverTheMemoryLimitAreReportedAsLost(t *testing.T) {
+	f := newLostRequestFixture(t)
+	history.SetMaxRecentRequestBytes(t, 100)
+	require.ElementsMatch(t, []string{f.getLostRequestsValue(2), "c"}, f.listRequestIDs(f.readIntactCopy))
 }

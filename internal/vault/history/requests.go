@@ -11,24 +11,35 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
-const (
-	// maxRecentRequestBytes bounds the memory for one shard's request rows, of which the newest are kept. It suffices for
-	// about 1,500 single writes per second.
-	maxRecentRequestBytes = 256 << 20
-	requestRowOverhead    = 64
-)
+const requestRowOverhead = 64
+
+// maxRecentRequestBytes bounds the memory for one shard's request rows, of which the newest are kept. It suffices for
+// about 1,500 single writes per second. Only tests change it.
+var maxRecentRequestBytes = 256 << 20
 
 // EntryReader returns another copy's encoded entries with the sequences in [first, last], or fewer of them.
 type EntryReader func(ctx context.Context, first, last uint64) ([][]byte, error)
 
-type requestRow struct{ key, value []byte }
+// lostRequestRows maps the key of each row of registry.BuildLostRequestsRow to its value.
+type lostRequestRows map[string][]byte
+
+func (l lostRequestRows) addEntry(commitTime int64) {
+	key, value := registry.BuildLostRequestsRow(commitTime)
+	l[string(key)] = value
+}
+
+type requestRow struct {
+	key, value []byte
+	commitTime int64
+}
 
 func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRowOverhead }
 
 // scanRecentRequests yields, in key order, the request rows that the entries through sequence have written within
 // registry.RequestRetention of the last one, since no ID expires during an outage. The index has none, so it reads those
 // entries. It reads only the extent of sequence, because an earlier one can end in writes that a recovery lost, whose
-// repeat must take effect.
+// repeat must take effect. The rows of registry.BuildLostRequestsRow stand for those that are unreadable, over the limit,
+// or from before the end of a permanent gap within one epoch.
 func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader, emit func(*Version) error) error {
 	rows, err := r.readRecentRequests(ctx, sequence, fallbacks)
 	if err != nil {
@@ -43,7 +54,7 @@ func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, fallba
 	return nil
 }
 
-// readRecentRequests returns the rows in commit order.
+// readRecentRequests returns the rows in commit order, followed by those that stand for lost ones.
 func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader) ([]requestRow, error) {
 	extent := findExtent(r.GetState(), sequence)
 	if extent == nil {
@@ -54,15 +65,24 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 		return nil, err
 	}
 	// Commit times are ahead of the present after a forward step of the stores' clocks, which expires no ID either.
-	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, min(lastCommitTime, r.options.Clock.Now().UnixNano())-int64(registry.RequestRetention))
+	startTime := min(lastCommitTime, r.options.Clock.Now().UnixNano()) - int64(registry.RequestRetention)
+	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, startTime)
 	if err != nil {
 		return nil, err
 	}
 	var rows []requestRow
+	lost := lostRequestRows{}
+	if slices.ContainsFunc(r.ListGaps(), func(gap Gap) bool {
+		return gap.Permanent && !gap.EpochBoundary && gap.Last.GetSequence() == after && gap.Last.GetCommitTime() > startTime
+	}) {
+		// The retention spans at most two time buckets.
+		lost.addEntry(startTime)
+		lost.addEntry(extent.GetAfter().GetCommitTime())
+	}
 	for byteCount := 0; after < sequence; {
 		entries, err := r.ReadEntries(ctx, after+1)
 		if isDamage(err) || errors.Is(err, ErrNotCovered) {
-			entries, err = r.replaceLostEntries(ctx, after+1, fallbacks)
+			entries, err = r.replaceLostEntries(ctx, after+1, fallbacks, lost)
 		}
 		if err != nil {
 			return nil, err
@@ -78,21 +98,25 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 			}
 			for _, mutation := range entry.GetMutations() {
 				if mutation.GetType() == logentry.MutationType_MUTATION_TYPE_PUT && logentry.KindOf(mutation.GetKey()) == logentry.KindRequest {
-					row := requestRow{bytes.Clone(mutation.GetKey()), bytes.Clone(mutation.GetValue())}
+					row := requestRow{bytes.Clone(mutation.GetKey()), bytes.Clone(mutation.GetValue()), entry.GetCommitTime()}
 					rows, byteCount = append(rows, row), byteCount+row.getSize()
 				}
 			}
 		}
 		for after += uint64(len(entries)); byteCount > maxRecentRequestBytes; rows = rows[1:] {
+			lost.addEntry(rows[0].commitTime)
 			byteCount, rows[0] = byteCount-rows[0].getSize(), requestRow{}
 		}
+	}
+	for key, value := range lost {
+		rows = append(rows, requestRow{key: []byte(key), value: value})
 	}
 	return rows, nil
 }
 
 // replaceLostEntries returns the rest of a lost frame, from the first of fallbacks whose entries have the indexed commit times.
-// If none has them, each entry is nil: the state is intact, and refusing it would lose every write since this frame.
-func (r *Reader) replaceLostEntries(ctx context.Context, first uint64, fallbacks []EntryReader) ([][]byte, error) {
+// If none has them, each entry is nil and is added to lost: the state is intact, and refusing it would lose every write since this frame.
+func (r *Reader) replaceLostEntries(ctx context.Context, first uint64, fallbacks []EntryReader, lost lostRequestRows) ([][]byte, error) {
 	frame, err := r.findFrame(first)
 	if err != nil {
 		return nil, err
@@ -104,7 +128,10 @@ func (r *Reader) replaceLostEntries(ctx context.Context, first uint64, fallbacks
 			return entries, nil
 		}
 	}
-	r.logger.Error("no reachable copy can read these entries, so a repeat of their requests may take effect again", "first_sequence", first, "last_sequence", last)
+	r.logger.Error("no reachable copy can read these entries, so the recovered shard refuses the writes that may repeat their requests", "first_sequence", first, "last_sequence", last)
+	for _, commitTime := range commitTimes {
+		lost.addEntry(commitTime)
+	}
 	return make([][]byte, len(commitTimes)), ctx.Err()
 }
 

@@ -34,5 +34,5 @@ func TestRowsForARecoveryIncludeTheRecentRequestIDs(t *testing.T) {
 	// The state itself needs no segment, so a lost one does not stop the recovery.
 	require.NoError(t, f.options.FS.Remove(f.listFiles("segments")[2]))
 	f.reopen()
-	require.Equal(t, []string{"second"}, listRequestIDs())
+	require.Equal(t, []string{"second", f.getLostRequestsValue(3)}, listRequestIDs())
 }

@@ -1,0 +1,60 @@
+package registry
+
+import (
+	"encoding/binary"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/requestid"
+)
+
+// BuildLostRequestsRow returns the row that stands for the request rows of an entry at commitTime, if a shard's state lacks those.
+// It is in their time bucket, so it expires with them. Earlier releases ignore it.
+func BuildLostRequestsRow(commitTime int64) (key, value []byte) {
+	bucket := computeBucket(commitTime, requestBucketWidth)
+	return buildLostRequestsKey(bucket), binary.BigEndian.AppendUint32(nil, bucket)
+}
+
+// buildLostRequestsKey returns the key of no request, because no request ID is empty.
+func buildLostRequestsKey(bucket uint32) []byte {
+	return logentry.BucketKey(logentry.KindRequest, bucket, make([]byte, requestid.OrderedPrefixLength+keyDigestSize))
+}
+
+// mayHaveLostRequest reports whether a recovery may have kept the effects of a request and lost its row.
+func (e *evaluator) mayHaveLostRequest(retained requestBuckets, requestID string) bool {
+	recovery := e.loadRecovery()
+	// Commit times that are ahead of the clocks stand still, which would prolong the refusals without a bound.
+	if e.CommitTime-recovery.GetStartTime() >= int64(RequestRetention) || e.CommitTimeLead > RequestRetention {
+		return false
+	}
+	// An ID that a caller chose can decode to any time.
+	latestTime := e.CommitTime + int64(e.ClockUncertainty+MaxWriteDelay)
+	if generationTime := requestid.GetPrefixTime(requestID); generationTime > recovery.GetMissingUntil() && generationTime <= latestTime {
+		return false
+	}
+	for bucket := range retained.listReadBuckets(e.CommitTime) {
+		if _, found := e.getValue(buildLostRequestsKey(bucket)); found {
+			return true
+		}
+	}
+	return false
+}
+
+// checkNotLostRequest refuses an operation that may have run before. A revocation may run again, since it grants nothing.
+func (e *evaluator) checkNotLostRequest(operation *tessalyv1.Operation) error {
+	if !e.mayBeLostRequest || IsRevocation(operation) && operation.GetRotateToken() == nil {
+		return nil
+	}
+	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"a recovery has lost request IDs of this shard, so an earlier attempt may have committed; until %s, send a new write without a request_id",
+		time.Unix(0, e.loadRecovery().GetStartTime()).Add(RequestRetention).UTC().Format(time.RFC3339))
+}
+
+func (e *evaluator) loadRecovery() *logentry.RecoveryRow {
+	if e.recovery == nil {
+		e.recovery = e.getRecovery()
+	}
+	return e.recovery
+}

@@ -1,0 +1,90 @@
+package registry_test
+
+import (
+	"encoding/base32"
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
+)
+
+// generateRequestID is requestid.Generate for the fixture's clock.
+func (f *fixture) generateRequestID() string {
+	f.advanceTime(time.Second)
+	id := binary.BigEndian.AppendUint64(nil, uint64(f.Now.UnixMilli())<<16)
+	return base32.HexEncoding.EncodeToString(append(id, make([]byte, 12)...))
+}
+
+// rebuildWithoutRequestRows gives the shard the state that a vault copy sends if it cannot read the entries of lost.
+func (f *fixture) rebuildWithoutRequestRows(lost ...registry.Outcome) {
+	var mutations []*logentry.Mutation
+	for _, outcome := range lost {
+		for _, mutation := range outcome.Mutations {
+			if logentry.KindOf(mutation.GetKey()) == logentry.KindRequest {
+				key, value := registry.BuildLostRequestsRow(outcome.Results[0].GetCommitTime().AsTime().UnixNano())
+				mutations = append(mutations, &logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: mutation.GetKey()}, &logentry.Mutation{Key: key, Value: value})
+			}
+		}
+	}
+	f.Commit(mutations)
+	// An outage expires no request ID.
+	f.advanceTime(time.Hour)
+	f.sweeper = registry.Sweeper{}
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", StartTime: f.Now.UnixNano(), MissingUntil: f.Now.UnixNano()})
+}
+
+func requireResultReasons(t *testing.T, outcome registry.Outcome, expected ...tessalyv1.ErrorReason) {
+	t.Helper()
+	var actual []tessalyv1.ErrorReason
+	for _, result := range outcome.Results {
+		actual = append(actual, result.GetError().GetReason())
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestRequestWhoseRowARebuildHasLostTakesEffectOnce(t *testing.T) {
+	const committed, unavailable = tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+	f := newFixture(t)
+	// The last ID decodes to a time in the future.
+	lostIDs := []string{"chosen", f.generateRequestID(), "0A" + strings.Repeat("1", 30)}
+	var lost []registry.Outcome
+	for _, requestID := range lostIDs {
+		lost = append(lost, f.submit(admin, requestID, createAccount("a")))
+		f.write(deleteAccount("a"))
+	}
+	kept := f.submit(admin, "kept", createAccount("b"))
+	f.rebuildWithoutRequestRows(lost...)
+
+	for _, requestID := range lostIDs {
+		requireResultReasons(t, f.submit(admin, requestID, createAccount("a")), unavailable)
+	}
+	requireEqualResults(t, kept, f.submit(admin, "kept", createAccount("b")))
+	for name, suffix := range map[string]string{"c": "", "d": requestid.ReissueSuffix, "e": " 1"} {
+		requireResultReasons(t, f.submit(admin, f.generateRequestID()+suffix, createAccount(name)), committed)
+	}
+	// The revocation gives the batch a row, which decides nothing about the deletion.
+	for range 2 {
+		requireResultReasons(t, f.submit(admin, "batch", deleteAccount("b"), revokeAccount("b")), unavailable, committed)
+	}
+
+	f.sweepFor(registry.RequestRetention - time.Minute)
+	requireResultReasons(t, f.submit(admin, "chosen", createAccount("a")), unavailable)
+	f.sweepFor(time.Minute)
+	requireResultReasons(t, f.submit(admin, "later", createAccount("a")), committed)
+	f.sweepFor(3 * registry.RequestRetention)
+	require.Zero(t, f.Rows.Count(logentry.KindRequest))
+}
+
+func TestRebuildWithEveryRequestRowRefusesNoRequestID(t *testing.T) {
+	f := newFixture(t)
+	f.submit(admin, "first", createAccount("a"))
+	f.rebuildWithoutRequestRows()
+	require.Nil(t, f.submit(admin, "second", createAccount("b")).Results[0].GetError())
+}
