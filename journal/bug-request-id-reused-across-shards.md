@@ -45,9 +45,21 @@ reach any common store, without another round trip or entry. The reservation als
 A reservation alone rejects nothing, because its request may still be refused and must then leave no trace. The second request releases what it got, waits for a random time, and tries again until it finds the row or the ID is free.
 One store as the arbiter would need no retries, but two gateways can disagree on which that is.
 
-It still misses a request if all stores that both have reached restart in between, or if a program reuses an ID that the Go client generated while its first attempt is still in transit. That attempt reserves nothing.
-`TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` is marked as expected to fail.
+It still misses a request if all stores that both have reached restart in between.
 
 **Tests.** `TestConcurrentRequestsWithOneIDAreNotBothExecuted` and `TestRequestIDIsNotReusedWhileItsStoreIsSilent`, on processes, failed before the fix. `TestRefusedRequestLeavesItsIDFree` covers the release.
 
 **Cost.** About 26 MB per store at most. After an unknown outcome without a row, a different request with the same ID is `UNAVAILABLE` for one to three minutes.
+
+## A generated ID whose request is in transit
+
+A request with an ID from the Go client reserves nothing, so a program that reused the ID before that request arrived had both executed. The ID itself shows the reuse: its hash is that of other records.
+
+**Fix.** The gateway rejects such an ID without a look-up, if it has a tag. The client had one only with an admin token, and now always adds the tag's separator, which earlier gateways and clients accept.
+
+**Still open** for a certificate's client of 8c07e75 or 31139cc, whose IDs have no tag. The client of 3c33107 has random bits in place of the hash, so each of its new requests has the form of a reuse, and must run.
+Only a reservation for every write could tell the two apart, at the cost in the table above; upgrading the client costs nothing. `TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` keeps its marker for those IDs.
+
+**Test.** `TestRequestIDOfTheGoClientIsRejectedForOtherRecords`, on processes. It fails without the fix.
+
+**Cost.** One byte in the ID. An ID from a refused or expired request cannot be used for other records either.

@@ -165,6 +165,9 @@ func (c *writeCall) classifyRequest() (err error) {
 		c.hasSuppliedID, c.needsLookup = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
 		if !c.needsLookup {
 			c.tokenGenerationTime = requestid.GetTime(c.requestID)
+		} else if requestid.IsGeneratedForOthers(c.requestID, c.operations...) {
+			// A look-up would miss the request that has the ID while that is in transit.
+			return registry.NewRequestIDReusedError(c.requestID)
 		}
 	}
 	if c.class, c.size, err = c.gateway.admission.classifyWrite(c.principal, c.operations); err != nil {
