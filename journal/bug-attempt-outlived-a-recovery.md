@@ -10,7 +10,7 @@ A rebuild after an outage of over 16 minutes also forgot every request ID.
 **Fix.** A write carries the topology version at its arrival, and a leader refuses one below its epoch with an unknown outcome. Comparing the arrival time with the epoch's start would refuse every write while commit times are
 ahead of the clocks. The vault counts from the last archived entry.
 
-**Still open:** an attempt without an attempt time that a TLS proxy holds until its ID has expired has the bytes of a new request. The vault still omits the IDs of an unreadable segment. Backward clock steps were not examined.
+**Still open:** an attempt without an attempt time that a TLS proxy holds until its ID has expired has the bytes of a new request.
 
 **Test.** `TestAttemptFromBeforeARecoveryHasNoEffect`, `TestRowsForARecoveryIncludeTheRecentRequestIDs`, and the two earlier tests with every gateway again. `TestAttemptWithoutATimeTakesEffectOnceAfterAnyDelay` is expected to fail.
 
@@ -32,6 +32,17 @@ An attempt that a gateway holds for the length of the step, to within a minute, 
 **Tests.** `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. Neither runs on processes, where a request ID takes 16 minutes to expire.
 
 **Cost.** A write that is in progress during such a step is repeated.
+
+**The held attempt.** It needs clocks that step ahead and back while the shard commits nothing, since a later commit time would have stopped the expiry. A leader cannot tell it from a new request:
+
+| History | Reaches the leader at 13:00 |
+|---|---|
+| At 12:00 the clocks say 13:00, and a gateway stamps an attempt and freezes. They step back, another attempt commits, and its ID expires. | The attempt, with arrival time 13:00. It must not run. |
+| The same request commits at 12:00, and its ID expires. At 13:00 the caller sends it again as a new request. | The same ID, content and arrival time. It must run. |
+
+**Failed attempt.** The gateway limited the arrival time to a minute after the shard's last commit time that it knew. The held attempt was then 59 minutes late, and the gateway's tests and eight clock tests on processes passed. But every write
+of a gateway whose feed is over two minutes behind was late too, revocations included, with no clock fault at all. It was not kept, since that is the likelier case. Allowing for the gateway's monotonic time since it received the
+commit time would not help a feed that delivers old entries. Anchoring that at the gateway's own clock might, but would miss a step just before a receipt; it was not built.
 
 An attempt that waited in a paused gateway's socket got the topology version of its arrival, after the recovery. An epoch is a time, so the gateway now lowers that version to the attempt time. A caller whose clock is slow is refused for that long after a recovery.
 A write without an attempt time has nothing that dates it.
