@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -300,4 +301,24 @@ func TestRecoveryIsNeverKnownToOneCrashedNodeAlone(t *testing.T) {
 		newestVersion = max(newestVersion, status.GetTopologyVersion())
 	}
 	require.Greater(t, newestVersion, uint64(math.MaxUint32), "the recovery would start only when a1 restarts")
+}
+
+// The two shards have no store in common, so the other one's transfer succeeds.
+func TestApprovalFailsWhileTheSeedOfAShardIsDown(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 2})
+	c.waitForArchive(c.createAccountWithToken(ledgerAccount).CommitTime)
+	c.replaceDisks(c.listGateways()...)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "rebuild", "--shards", "2")
+	var seeds [][]string
+	c.waitUntil(func() error {
+		output, _ := c.vaultRunner.buildCommand("recovery", "approve").CombinedOutput() // Without --yes it only prints its plan.
+		seeds = regexp.MustCompile(`on store (\w+);`).FindAllStringSubmatch(string(output), -1)
+		return expectTrue(len(seeds) == 2, "output=%s, expected two shards", output)
+	})
+	require.NoError(t, c.KillNodes(seeds[1][1]))
+	c.waitUntil(func() error {
+		output, err := c.vaultRunner.buildCommand("--yes", "recovery", "approve").CombinedOutput()
+		require.Error(t, err, "output=%s", output)
+		return expectTrue(strings.Contains(string(output), "shard=1 may still wait"), "output=%s, expected the waiting shard", output)
+	})
 }

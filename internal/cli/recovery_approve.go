@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -55,7 +56,7 @@ recovery that you know of. It needs only the vault profile. If it is interrupted
 }
 
 func runRecoveryApprove(ctx context.Context, app *application, client *vaultClient, allowsUncheckedImage bool) error {
-	transfers, err := planTransfers(ctx, app, client)
+	transfers, unreachableStores, err := planTransfers(ctx, app, client)
 	if err != nil {
 		return err
 	}
@@ -71,12 +72,14 @@ func runRecoveryApprove(ctx context.Context, app *application, client *vaultClie
 		transfers = nil
 		// A store that returns with a newer log takes a shard over, in a further epoch.
 		if errors.Join(slices.Collect(maps.Values(failures))...) != nil && wakeup.Sleep(ctx, seedChangeDelay) {
-			transfers, _ = planTransfers(ctx, app, client) // Without a plan, the failures stand.
+			transfers, _, _ = planTransfers(ctx, app, client) // Without a plan, the failures stand.
 			transfers = slices.DeleteFunc(transfers, func(transfer shardTransfer) bool { return transfer.Epoch <= shards[transfer.Shard].GetEpoch() })
 		}
 	}
 	numbers := slices.Sorted(maps.Keys(shards))
 	err = cmp.Or(convertAll(numbers, func(shard uint32) error { return failures[shard] })...)
+	maps.DeleteFunc(unreachableStores, func(shard uint32, _ string) bool { return shards[shard] != nil })
+	err = errors.Join(err, buildUnreachableSeedError(unreachableStores))
 	return cmp.Or(app.printRecovery(convertAll(numbers, func(shard uint32) *tessalyv1.ShardRecovery { return shards[shard] })), err)
 }
 
@@ -114,10 +117,10 @@ func compareOffers(left, right *vaultv1.WaitingShard) int {
 }
 
 // planTransfers returns the waiting shards in ascending order. A copy that does not answer is reported and left out.
-func planTransfers(ctx context.Context, app *application, client *vaultClient) ([]shardTransfer, error) {
+func planTransfers(ctx context.Context, app *application, client *vaultClient) (transfers []shardTransfer, unreachableStores map[uint32]string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
-	newest := map[uint32]shardTransfer{}
+	newest, unreachableStores := map[uint32]shardTransfer{}, map[uint32]string{}
 	var failure error
 	for index, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
 		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, new(vaultv1.ListWaitingShardsRequest))
@@ -128,6 +131,7 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 		for _, problem := range result.value.GetProblems() {
 			app.printProgress("warning: vault copy %s: %s", result.copyName, problem)
 		}
+		maps.Copy(unreachableStores, result.value.GetUnreachableStores())
 		for _, waiting := range result.value.GetShards() {
 			if best := newest[waiting.Shard]; best.WaitingShard == nil || compareOffers(waiting, best.WaitingShard) > 0 {
 				newest[waiting.Shard] = shardTransfer{waiting, &vaultClient{role: client.role, copies: client.copies[index : index+1]}}
@@ -135,9 +139,18 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 		}
 	}
 	if len(newest) == 0 {
-		return nil, cmp.Or(failure, errors.New("no store that the vault can reach waits for a shard; a live operator starts a recovery with 'tessaly recovery rebuild' or 'force'"))
+		return nil, nil, cmp.Or(failure, buildUnreachableSeedError(unreachableStores), errors.New("no store that the vault can reach waits for a shard; a live operator starts a recovery with 'tessaly recovery rebuild' or 'force'"))
 	}
-	return slices.SortedFunc(maps.Values(newest), func(left, right shardTransfer) int { return cmp.Compare(left.Shard, right.Shard) }), nil
+	return slices.SortedFunc(maps.Values(newest), func(left, right shardTransfer) int { return cmp.Compare(left.Shard, right.Shard) }), unreachableStores, nil
+}
+
+// buildUnreachableSeedError returns nil if unreachableStores, which is keyed by shard, is empty.
+func buildUnreachableSeedError(unreachableStores map[uint32]string) error {
+	var errs []error
+	for _, shard := range slices.Sorted(maps.Keys(unreachableStores)) {
+		errs = append(errs, fmt.Errorf("shard=%d may still wait on store %q, which the vault cannot reach; start it, and repeat the command", shard, unreachableStores[shard]))
+	}
+	return errors.Join(errs...)
 }
 
 // openEpochs precedes the transfers, so that each copy records the boundary as an epoch. One that misses the call

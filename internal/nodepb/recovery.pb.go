@@ -908,9 +908,11 @@ func (*ListImportsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListImportsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Imports       []*PendingImport       `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Imports    []*PendingImport       `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
+	// The name of the store that takes the vault's state, for each shard whose recovery needs that and has not finished.
+	SeedNames     map[uint32]string `protobuf:"bytes,3,rep,name=seed_names,json=seedNames,proto3" json:"seed_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,13 @@ func (x *ListImportsResponse) GetShardCount() uint32 {
 func (x *ListImportsResponse) GetImports() []*PendingImport {
 	if x != nil {
 		return x.Imports
+	}
+	return nil
+}
+
+func (x *ListImportsResponse) GetSeedNames() map[uint32]string {
+	if x != nil {
+		return x.SeedNames
 	}
 	return nil
 }
@@ -1505,11 +1514,16 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12#\n" +
 	"\rwithout_vault\x18\x04 \x01(\bR\fwithoutVault\x120\n" +
 	"\x14allow_missing_copies\x18\x05 \x01(\bR\x12allowMissingCopies\"\x14\n" +
-	"\x12ListImportsRequest\"p\n" +
+	"\x12ListImportsRequest\"\x82\x02\n" +
 	"\x13ListImportsResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x128\n" +
-	"\aimports\x18\x02 \x03(\v2\x1e.tessaly.node.v1.PendingImportR\aimports\"Z\n" +
+	"\aimports\x18\x02 \x03(\v2\x1e.tessaly.node.v1.PendingImportR\aimports\x12R\n" +
+	"\n" +
+	"seed_names\x18\x03 \x03(\v23.tessaly.node.v1.ListImportsResponse.SeedNamesEntryR\tseedNames\x1a<\n" +
+	"\x0eSeedNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Z\n" +
 	"\rPendingImport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1581,7 +1595,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1607,68 +1621,70 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	nil,                                  // 21: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	nil,                                  // 22: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
 	nil,                                  // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	(*Node)(nil),                         // 24: tessaly.node.v1.Node
-	(*logentry.Position)(nil),            // 25: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),               // 26: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                     // 27: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                     // 28: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),                 // 29: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),         // 30: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),          // 31: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),                 // 32: tessaly.node.v1.WitnessLimit
+	nil,                                  // 24: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	(*Node)(nil),                         // 25: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 26: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),               // 27: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 28: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 29: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 30: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 31: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 32: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 33: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	24, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	25, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
 	21, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	22, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	25, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	26, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	25, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	26, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	27, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	26, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	27, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	28, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
 	23, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	28, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	29, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
 	15, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	17, // 14: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	29, // 15: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	25, // 16: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	25, // 17: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	30, // 18: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	29, // 19: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	31, // 20: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	20, // 21: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
-	7,  // 22: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	32, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 24: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 25: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 26: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 27: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 28: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	11, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	12, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	19, // 31: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	16, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	19, // 34: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 35: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 36: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 37: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 38: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	29, // 39: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	30, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	30, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	30, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	14, // 43: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	18, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	30, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	35, // [35:46] is the sub-list for method output_type
-	24, // [24:35] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 14: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	17, // 15: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	30, // 16: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	26, // 17: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	26, // 18: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	31, // 19: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	30, // 20: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	32, // 21: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	20, // 22: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
+	7,  // 23: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	33, // 24: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 25: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 26: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 27: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 28: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 29: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	11, // 30: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	12, // 31: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	19, // 32: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	13, // 33: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	16, // 34: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	19, // 35: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 36: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 37: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 38: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 39: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	30, // 40: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	31, // 41: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	31, // 42: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	31, // 43: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	14, // 44: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	18, // 45: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	31, // 46: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	36, // [36:47] is the sub-list for method output_type
+	25, // [25:36] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1685,7 +1701,7 @@ func file_internal_nodepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

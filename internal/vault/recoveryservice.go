@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -27,13 +28,14 @@ type recoveryService struct {
 }
 
 func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
-	total := new(vaultv1.ListWaitingShardsResponse)
+	total := &vaultv1.ListWaitingShardsResponse{UnreachableStores: map[uint32]string{}}
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.ListWaitingShardsResponse, error) {
 		return r.listOwnWaitingShards(ctx), nil
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
 		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, request)
 	}) {
 		total.Shards, total.Problems = append(total.Shards, result.value.GetShards()...), append(total.Problems, result.value.GetProblems()...)
+		maps.Copy(total.UnreachableStores, result.value.GetUnreachableStores())
 		if result.err != nil {
 			total.Problems = append(total.Problems, result.err.Error())
 		}
@@ -44,29 +46,32 @@ func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv
 func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.ListWaitingShardsResponse {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
-	response := new(vaultv1.ListWaitingShardsResponse)
+	response, hasAnswered := &vaultv1.ListWaitingShardsResponse{UnreachableStores: map[uint32]string{}}, map[string]bool{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, store := range r.server.stores.ListStores() {
 		calls.Go(func() {
-			shards, err := r.listStoreImports(ctx, store)
+			listed, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ListImports(ctx, new(nodepb.ListImportsRequest), grpc.WaitForReady(true))
+			var shards []*vaultv1.WaitingShard
+			if err == nil {
+				shards, err = r.listStoreImports(ctx, store, listed)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			hasAnswered[store.Name] = listed != nil
+			maps.Copy(response.UnreachableStores, listed.GetSeedNames())
 			if response.Shards = append(response.Shards, shards...); err != nil {
 				response.Problems = append(response.Problems, fmt.Sprintf("store=%s: %v", store.Name, err))
 			}
 		})
 	}
 	calls.Wait()
+	maps.DeleteFunc(response.UnreachableStores, func(_ uint32, name string) bool { return hasAnswered[name] })
 	return response
 }
 
 // listStoreImports returns those of this node's shards for which store waits.
-func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.Store) (waiting []*vaultv1.WaitingShard, err error) {
-	listed, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ListImports(ctx, new(nodepb.ListImportsRequest), grpc.WaitForReady(true))
-	if err != nil {
-		return nil, err
-	}
+func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.Store, listed *nodepb.ListImportsResponse) (waiting []*vaultv1.WaitingShard, err error) {
 	if _, expected := r.server.archive.GetIdentity(); len(listed.GetImports()) > 0 && listed.GetShardCount() != expected {
 		return nil, fmt.Errorf("shard_count=%d, expected %d: empty the stores and rebuild with that count", listed.GetShardCount(), expected)
 	}

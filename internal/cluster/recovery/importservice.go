@@ -31,8 +31,11 @@ func (m *Manager) awaitsVault(shard uint32, placed *nodepb.GroupPlacement) bool 
 
 func (s *importService) ListImports(context.Context, *nodepb.ListImportsRequest) (*nodepb.ListImportsResponse, error) {
 	current := s.manager.options.Topology.Get()
-	response := &nodepb.ListImportsResponse{ShardCount: current.GetShardCount()}
+	response := &nodepb.ListImportsResponse{ShardCount: current.GetShardCount(), SeedNames: map[uint32]string{}}
 	for shard, placed := range current.GetShards() {
+		if placed.GetRecovery().GetAwaitsVault() {
+			response.SeedNames[uint32(shard)] = placement.NameStore(s.manager.options.Topology, placed.BootstrapStoreIds[0])
+		}
 		if s.manager.awaitsVault(uint32(shard), placed) {
 			response.Imports = append(response.Imports, &nodepb.PendingImport{Shard: uint32(shard), Epoch: placed.Epoch, StartedBy: placed.Recovery.StartedBy})
 		}

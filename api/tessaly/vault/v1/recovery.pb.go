@@ -62,9 +62,11 @@ type ListWaitingShardsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*WaitingShard        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The stores and vault nodes that did not answer.
-	Problems      []string `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
+	// By shard, the store that did not answer although the others expect it to receive the shard's state.
+	UnreachableStores map[uint32]string `protobuf:"bytes,3,rep,name=unreachable_stores,json=unreachableStores,proto3" json:"unreachable_stores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListWaitingShardsResponse) Reset() {
@@ -107,6 +109,13 @@ func (x *ListWaitingShardsResponse) GetShards() []*WaitingShard {
 func (x *ListWaitingShardsResponse) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *ListWaitingShardsResponse) GetUnreachableStores() map[uint32]string {
+	if x != nil {
+		return x.UnreachableStores
 	}
 	return nil
 }
@@ -343,10 +352,14 @@ var File_api_tessaly_vault_v1_recovery_proto protoreflect.FileDescriptor
 const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"#api/tessaly/vault/v1/recovery.proto\x12\x10tessaly.vault.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1a\n" +
-	"\x18ListWaitingShardsRequest\"o\n" +
+	"\x18ListWaitingShardsRequest\"\xa8\x02\n" +
 	"\x19ListWaitingShardsResponse\x126\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1e.tessaly.vault.v1.WaitingShardR\x06shards\x12\x1a\n" +
-	"\bproblems\x18\x02 \x03(\tR\bproblems\"\xfe\x01\n" +
+	"\bproblems\x18\x02 \x03(\tR\bproblems\x12q\n" +
+	"\x12unreachable_stores\x18\x03 \x03(\v2B.tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntryR\x11unreachableStores\x1aD\n" +
+	"\x16UnreachableStoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
 	"\fWaitingShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -384,29 +397,31 @@ func file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_recovery_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_tessaly_vault_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_tessaly_vault_v1_recovery_proto_goTypes = []any{
 	(*ListWaitingShardsRequest)(nil),  // 0: tessaly.vault.v1.ListWaitingShardsRequest
 	(*ListWaitingShardsResponse)(nil), // 1: tessaly.vault.v1.ListWaitingShardsResponse
 	(*WaitingShard)(nil),              // 2: tessaly.vault.v1.WaitingShard
 	(*SendShardRequest)(nil),          // 3: tessaly.vault.v1.SendShardRequest
 	(*SendShardResponse)(nil),         // 4: tessaly.vault.v1.SendShardResponse
-	(*timestamppb.Timestamp)(nil),     // 5: google.protobuf.Timestamp
+	nil,                               // 5: tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
+	(*timestamppb.Timestamp)(nil),     // 6: google.protobuf.Timestamp
 }
 var file_api_tessaly_vault_v1_recovery_proto_depIdxs = []int32{
 	2, // 0: tessaly.vault.v1.ListWaitingShardsResponse.shards:type_name -> tessaly.vault.v1.WaitingShard
-	5, // 1: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
-	5, // 2: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
-	5, // 3: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
-	0, // 4: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
-	3, // 5: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
-	1, // 6: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
-	4, // 7: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: tessaly.vault.v1.ListWaitingShardsResponse.unreachable_stores:type_name -> tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
+	6, // 2: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
+	6, // 3: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
+	6, // 4: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
+	0, // 5: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
+	3, // 6: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
+	1, // 7: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
+	4, // 8: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_recovery_proto_init() }
@@ -421,7 +436,7 @@ func file_api_tessaly_vault_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_recovery_proto_rawDesc), len(file_api_tessaly_vault_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
