@@ -28,6 +28,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The agent and a gateway disagreed on a secret that is not UTF-8](bug-agent-differs-for-a-secret-that-is-not-utf-8.md)
 - [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
 - [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
+- [`recovery approve` succeeded although a shard still waited](bug-approval-succeeded-without-a-shard.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
 - [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
