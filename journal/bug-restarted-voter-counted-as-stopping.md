@@ -16,7 +16,15 @@ The first fix also stopped a request for a report from ending the stop. An indep
 **Rejected.** Ending the stop with any message: the stopping process still sends some after its announcement, and two stores that stop together would seal again. Removing the limits: every `trust-disk` would need a flag or a wait of 21 minutes.
 
 **What remains.** A withdrawal takes two round trips and two fsyncs. If the holder fails within those, or before the lost voter is connected again, it keeps the limit, and the store must not seal: a recovery would rely on it.
-`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that.
+`TestRebootWhileAZoneIsDownNeedsNoOperator` marks that, and the store logs it.
+
+The simulation still reports it, in 1 of about 1,300 seeds with all faults. In seed 1001291 at e2c32a40, A's connection to C stalled for over a second, and C was killed before the withdrawal arrived.
+A cannot tell that from a C that is cut off and still vouches for the limit. Two ways to pass such seeds were not taken:
+
+| Option | Why not |
+|---|---|
+| The simulation starts the outage only once every limit is withdrawn. That seed then passes. | The outage is real, so the precondition would loosen the test. |
+| No limits, so that a store can always seal. | `trust-disk` during a zone's outage, its main use, would always need `--witness-stopped` or 21 minutes. |
 
 **Tests.** `TestVoterThatHasRestartedCountsAsFailed`, `TestVerificationEndsTheStopOfAnEarlierRelease`, and the simulation without the wait.
 

@@ -107,8 +107,11 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 			excludesWitness := func(holderID uint64) bool {
 				return holderID != storeID && !allowsWitness(h.incarnations.getSentLimit(holderID), storeID)
 			}
-			if slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) && slices.ContainsFunc(peersByGroup[r.group], hasFailed) &&
-				!slices.ContainsFunc(peersByGroup[r.group], excludesWitness) {
+			switch {
+			case !slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) || !slices.ContainsFunc(peersByGroup[r.group], hasFailed):
+			case slices.ContainsFunc(peersByGroup[r.group], excludesWitness):
+				r.logger.Warn("leaving no seal, because a failed voter may hold a witness limit", "witness", formatStoreID(storeID))
+			default:
 				witnessIDs[r] = storeID
 			}
 		}
