@@ -18,7 +18,7 @@ The first fix also stopped a request for a report from ending the stop. An indep
 **What remains.** A withdrawal takes two round trips and two fsyncs. If the holder fails within those, or before the lost voter is connected again, it keeps the limit, and the store must not seal: a recovery would rely on it.
 `TestRebootWhileAZoneIsDownNeedsNoOperator` marks that, and the store logs it.
 
-The simulation still reports it, in 1 of about 1,300 seeds with all faults. In seed 1001291 at e2c32a40, A's connection to C stalled for over a second, and C was killed before the withdrawal arrived.
+The simulation still reports it, in 2 of 1,387 seeds with all faults. In seed 1001479 the voter was killed just after a partition, before the store had reconnected to the third. In seed 1001291 at e2c32a40, A's connection to C stalled for over a second, and C was killed before the withdrawal arrived.
 A cannot tell that from a C that is cut off and still vouches for the limit. Two ways to pass such seeds were not taken:
 
 | Option | Why not |
