@@ -9,9 +9,13 @@
 
 **Cause.** A later state says something about an image only if it continues from it. Across an epoch, the only accepted evidence was a row that an entry after the image had written. Without an epoch, none was required.
 
-**Fix.** A difference also counts if the missing interval of every later recovery starts after the image. No difference counts if the later state has an older revision of a row than the image,
-which a rollback causes and a wrong image does not. After the recoveries of a `tessaly verify` run, with older disks and rebuilds among them, none of 42 right images was discarded.
+**Fix.** A difference also counts if the missing interval of every later recovery starts after the image, and the later state has every write after the image or a newer one.
+No difference counts if a row proves a rollback: it is older than the image's or than an archived write before the image, or it has one of the image's sequences with a later time.
 
-**Tests.** `TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage`, `TestRevisionsOfARolledBackStateDiscardNoImage`. The first scenario was repeated on processes, also with a right image, which stayed.
+**Failed attempt.** The first fix trusted the missing interval, and knew a rollback only by an older revision. A second model-run test returned the stores to a backup under an earlier release, whose recovery row then
+reports no loss. An account that was deleted before the image, or created on the backup, made all copies discard a right image. The 42 right images of a `tessaly verify` run had not shown that.
 
-**Cost.** A right image is still discarded if an unrecorded rollback, or a second history that covers the same time, differs from it only by records that it had deleted. Its entries stay.
+**Tests.** `TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage`, `TestRevisionsOfARolledBackStateDiscardNoImage`, `TestRollbackThatARecoveryDoesNotReportDiscardsNoImage`. The testers' scenarios were repeated on processes.
+
+**Not fixable.** A record that the image lacks and a later state has was either omitted, or deleted and brought back by an unreported rollback. Without the evidence above, both leave the same bytes.
+The copy then discards the image, which is a reported gap, unless a record that was written after the image is gone. In that case it serves the image, which may be wrong. `TestWrongImageIsToldFromAnUnreportedRollback` is expected to fail.

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
@@ -131,4 +133,51 @@ func TestFirstLaterWriteContradictsAnImage(t *testing.T) {
 		}
 		require.ErrorIs(t, f.shard.CompareBaseWithWrites(t.Context(), f.shard.ListUncheckedBases()[0]), scenario.expected, "scenario=%v", scenario)
 	}
+}
+
+func TestRollbackThatARecoveryDoesNotReportDiscardsNoImage(t *testing.T) {
+	for _, evidence := range []string{"archived deletion", "lost later write", "reused sequence"} {
+		t.Run(evidence, func(t *testing.T) { require.NoError(t, compareImageThatLacksAnAccount(t, evidence)) })
+	}
+}
+
+// Each archive also results from the other cause: a wrong image and a later deletion, or a right image and a rollback.
+func TestWrongImageIsToldFromAnUnreportedRollback(t *testing.T) {
+	rightImageErr, wrongImageErr := compareImageThatLacksAnAccount(t, "none"), compareImageThatLacksAnAccount(t, "lost later write")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, rightImageErr) })
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, wrongImageErr, history.ErrImageDiffers) })
+}
+
+// compareImageThatLacksAnAccount compares an image with a later epoch that has the account, and whose recovery row reports no loss.
+// evidence names the sign of a rollback that the archive has.
+func compareImageThatLacksAnAccount(t *testing.T, evidence string) error {
+	f := newFixture(t, 1)
+	encodeAccount := func(name string, row *logentry.AccountRow) *logentry.Mutation {
+		value, err := row.MarshalVT()
+		require.NoError(t, err)
+		return &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, name), Value: value}
+	}
+	addEntry := func(mutations ...*logentry.Mutation) []byte { return f.log.Add(&logentry.Entry{Mutations: mutations}) }
+	returned, later := encodeAccount("deleted", &logentry.AccountRow{Revision: 1}), encodeAccount("later", &logentry.AccountRow{Revision: 4})
+	addEntry(returned)
+	addEntry(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: returned.GetKey()})
+	if evidence == "archived deletion" {
+		require.NoError(t, f.shard.Append(t.Context(), f.log.Entries))
+	}
+	addEntry()
+	imageTime := f.log.GetHead().GetCommitTime()
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce(f.log.ComputeRows(3))}))
+	switch evidence {
+	case "lost later write":
+		require.NoError(t, f.shard.Append(t.Context(), [][]byte{addEntry(later)}))
+	case "reused sequence":
+		returned = encodeAccount("deleted", &logentry.AccountRow{Revision: 2, UpdateTime: imageTime + 1})
+	}
+	recovery, err := (&logentry.RecoveryRow{Epoch: 1, StartSequence: 4, MissingSince: imageTime + 1}).MarshalVT()
+	require.NoError(t, err)
+	addEntry(returned, &logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: later.GetKey()},
+		&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: recovery})
+	require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
+	f.skip(0)
+	return f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence())
 }

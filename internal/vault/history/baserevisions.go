@@ -14,35 +14,75 @@ import (
 // CompareBaseRevisions compares base with the state at laterSequence, from which a gap separates it. It returns
 // ErrImageDiffers if base lacks the value of an account or token whose revision there is not above base's sequence.
 //
-// A later epoch may continue from a state before base. So a difference counts only if no recovery has lost base, or if that
-// state also has a row exactly as an entry after base wrote it. An earlier release could take stores that had returned to a
-// backup for a gap, without an epoch. So none counts if that state has an older revision than base, which no wrong image causes.
+// That state may continue from one before base, and an earlier release's recovery row need not show it. So no difference counts
+// if a row proves such a rollback. Across epochs one counts only if that state has a row exactly as an entry after base wrote
+// it, or if it may have all of those writes and no recovery reports the loss of base.
 func (r *Reader) CompareBaseRevisions(ctx context.Context, base UncheckedBase, laterSequence uint64) error {
-	continuesBase, err := r.isKeptByLaterEpochs(ctx, base)
+	recovery, err := r.ReadRecovery(ctx, laterSequence)
 	if err != nil {
 		return err
 	}
-	var differingKey []byte
-	isRolledBack := false
-	start, end := r.encodeNameBounds(tableAccountVersions, NameRange{})
-	err = r.scanRows(ctx, start, end, []uint64{laterSequence}, func(c *cursor, snapshots []snapshot) error {
-		expected, err := c.readSnapshot(snapshots[0])
-		revision := decodeRevision(expected)
-		if revision == 0 || revision > base.LastSequence {
-			return err
-		}
-		actual, err := c.readSnapshot(base.selectState(max(revision, base.GetSequence())))
-		if isIdentical := (&Change{Before: expected, After: actual}).IsIdentical(); revision > base.GetSequence() {
-			continuesBase = continuesBase || isIdentical
-		} else if !isIdentical {
-			differingKey, isRolledBack = expected.Key, isRolledBack || decodeRevision(actual) > revision
-		}
+	isKept, err := r.isKeptByLaterEpochs(ctx, base)
+	if err != nil {
 		return err
-	})
-	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && continuesBase && !isRolledBack && differingKey != nil {
-		return fmt.Errorf("%w: key=%x sequence=%d", ErrImageDiffers, differingKey, laterSequence)
+	}
+	evidence := revisionEvidence{base: base}
+	start, end := r.encodeNameBounds(tableAccountVersions, NameRange{})
+	err = r.scanRows(ctx, start, end, []uint64{laterSequence}, func(c *cursor, snapshots []snapshot) error { return evidence.addRow(c, snapshots[0]) })
+	isSameEpoch := max(recovery.GetStartSequence(), r.GetEpochStart()) <= base.GetSequence()
+	continuesBase := !evidence.isRolledBack && (isSameEpoch || evidence.hasLaterWrite || isKept && !evidence.mayLackLaterWrite)
+	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && continuesBase && evidence.differingKey != nil {
+		return fmt.Errorf("%w: key=%x sequence=%d", ErrImageDiffers, evidence.differingKey, laterSequence)
 	}
 	return err
+}
+
+// revisionEvidence is what the rows of a later state show about base.
+type revisionEvidence struct {
+	base         UncheckedBase
+	differingKey []byte
+	// hasLaterWrite and mayLackLaterWrite concern the entries of base's extent.
+	hasLaterWrite, mayLackLaterWrite bool
+	// isRolledBack is set if the state lacks a write from before base, or has used one of base's sequences again.
+	isRolledBack bool
+}
+
+func (e *revisionEvidence) addRow(c *cursor, later snapshot) error {
+	if key, _ := decodeRowPrefix(c.row); logentry.IsDocument(logentry.KindOf(key)) {
+		return nil
+	}
+	expected, err := c.readSnapshot(later)
+	revision, writeTime := decodeRevision(expected)
+	if err != nil || revision > e.base.LastSequence {
+		return err
+	}
+	newest, err := c.readSnapshot(e.base.selectState(e.base.LastSequence))
+	if current, inRow := c.getStamp(); inRow && current.getSequence() > max(revision, e.base.GetSequence()) && (expected != nil || newest != nil) {
+		e.mayLackLaterWrite = true
+	}
+	if err != nil || revision == 0 {
+		return err
+	}
+	actual, err := c.readSnapshot(e.base.selectState(max(revision, e.base.GetSequence())))
+	if isIdentical := (&Change{Before: expected, After: actual}).IsIdentical(); revision > e.base.GetSequence() {
+		e.hasLaterWrite = e.hasLaterWrite || isIdentical
+	} else if !isIdentical {
+		actualRevision, _ := decodeRevision(actual)
+		e.differingKey = expected.Key
+		e.isRolledBack = e.isRolledBack || max(actualRevision, c.advanceToWrite()) > revision || writeTime > e.base.Image.GetPosition().GetCommitTime()
+	}
+	return err
+}
+
+// advanceToWrite skips the versions of images, and returns the sequence of the entry that wrote the row's next version, or zero.
+func (c *cursor) advanceToWrite() uint64 {
+	for current, inRow := c.getStamp(); inRow; current, inRow = c.getStamp() {
+		if !current.isImage() {
+			return current.getSequence()
+		}
+		c.step()
+	}
+	return 0
 }
 
 // isKeptByLaterEpochs reports whether each archived epoch after base comes from recoveries whose missing intervals start after it.
@@ -69,18 +109,19 @@ func (r *Reader) isKeptByLaterEpochs(ctx context.Context, base UncheckedBase) (b
 	return true, nil
 }
 
-// decodeRevision returns zero unless version is a valid account or token row.
-func decodeRevision(version *Version) uint64 {
+// decodeRevision returns zeros unless version is a valid account or token row. writeTime is the commit time of an account's
+// revision. A token has no such time.
+func decodeRevision(version *Version) (revision uint64, writeTime int64) {
 	var account logentry.AccountRow
 	var token logentry.TokenRow
 	switch {
 	case version == nil:
-		return 0
+		return 0, 0
 	case logentry.KindOf(version.Key) == logentry.KindAccount && account.UnmarshalVT(version.Value) == nil:
-		return account.GetRevision()
+		return account.GetRevision(), account.GetUpdateTime()
 	case logentry.KindOf(version.Key) == logentry.KindToken && token.UnmarshalVT(version.Value) == nil:
-		return token.GetRevision()
+		return token.GetRevision(), 0
 	default:
-		return 0
+		return 0, 0
 	}
 }
