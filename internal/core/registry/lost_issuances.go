@@ -105,10 +105,10 @@ func (s *issuanceScanner) visitRevocation(key, value []byte) error {
 	} else {
 		s.revokedNames = append(s.revokedNames, name)
 	}
-	return s.history.ScanTokens(revocation.getRange(), func(key, value []byte) error { return s.visitToken(key, value, revocation.sequence) })
+	return s.history.ScanTokens(revocation.getRange(), func(key, value []byte) error { return s.visitToken(key, value, revocation) })
 }
 
-func (s *issuanceScanner) visitToken(key, value []byte, revokedThrough uint64) error {
+func (s *issuanceScanner) visitToken(key, value []byte, revocation lostRevocation) error {
 	var row logentry.TokenRow
 	parsed, err := logentry.ParseKey(key)
 	if err := cmp.Or(err, row.UnmarshalVT(value)); err != nil {
@@ -116,7 +116,9 @@ func (s *issuanceScanner) visitToken(key, value []byte, revokedThrough uint64) e
 	}
 	// An earlier release has recorded only the time at which the loss begins.
 	created, hasSurvived := row.GetCreatedSequence(), s.recovery.GetSourceEnd() == nil && row.GetCreateTime() <= s.recovery.GetMissingSince()
-	if created > revokedThrough || !s.mayBeLost(created) || hasSurvived {
+	// After a rollback, a vault copy also has the tokens that have taken the same sequences again.
+	isLater := s.recovery.GetSourceEnd().GetDivergedSequence() != 0 && revocation.commitTime != 0 && row.GetCreateTime() > revocation.commitTime
+	if created > revocation.sequence || !s.mayBeLost(created) || hasSurvived || isLater {
 		return nil
 	}
 	return s.addRow(parsed.TokenID, created)
