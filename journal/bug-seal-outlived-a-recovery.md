@@ -14,6 +14,9 @@ The first row remains. It needs no seal: two stores with their marks are a quoru
 To them it is a restart of two processes while C is down, after which they must serve. No refusal helps either: it also shows if both processes have ended before the recovery, and a mark does not expire.
 `TestFirstMachineOfATrustedCopyResumesNoAbandonedHistory` marks it.
 
+A refusal on their side was built and dropped: a replica resumed only on the report of a peer that was itself verified. That test then passed, but `TestTwoStoresServeAfterAllHaveStoppedInTurn` timed out, because
+any two restarted stores then wait for the third. It would also leave the case in which B keeps running. An expiring mark would not cover a first machine that starts soon after the recovery.
+
 **Cause.** A recovery refused only for a seal that a reachable disk had. To A and B the history is an orderly reboot during C's outage, in which they must serve, so only the recovery can prevent it.
 
 **Fix.** Where trusting disks would re-form a group, both recovery commands assume that an unverified disk has a sealed copy, and refuse while another voter's node is unreachable. Three things end that:

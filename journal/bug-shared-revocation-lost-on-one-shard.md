@@ -38,8 +38,8 @@ So a recovery within 16 minutes of the first kind also revokes the tokens that t
 An independent model-run test of those fixes found two more.
 
 **An interrupted repeat hid the lost revocation.** Repeated in the quarantine while the recovered shard had no leader, it overwrote the other shard's row with a time after the interval.
-The acceptance now sends later rows too, and they cover only the tokens from before the recovery (`TestPrefixRevocationFromAfterTheRecoveryStandsForTheOneItOverwrote`). The leaders do not send those, or any
-interrupted revocation would take effect at a restart months later.
+The acceptance now sends later rows too, and they cover only the tokens from before the recovery (`TestPrefixRevocationFromAfterTheRecoveryStandsForTheOneItOverwrote`). The leaders send those up to the acceptance, whose time
+the recovery row now has (`TestSharedLossIntervalEndsAtTheAcceptance`). Without that bound, any interrupted revocation would take effect at a restart months later.
 
 **The new bound revoked deleted replacements** of a revocation whose shards had committed over 5 s apart. It now passes the last earlier token only if the shard cannot have its own part (`TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement`).
 

@@ -80,17 +80,18 @@ func (s *peerService) ReplaceTopology(ctx context.Context, request *nodepb.Repla
 }
 
 func (s *peerService) GetShardRecovery(ctx context.Context, request *nodepb.GetShardRecoveryRequest) (*logentry.RecoveryRow, error) {
-	return s.submitTask(ctx, request.Shard, "", func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, "", func(reader registry.Reader, _ int64) (registry.Outcome, *logentry.RecoveryRow, error) {
 		row, err := registry.ReadRecovery(reader)
 		return registry.Outcome{}, row, err
 	})
 }
 
 func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.AcceptShardLossRequest) (*logentry.RecoveryRow, error) {
-	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error) {
+	return s.submitTask(ctx, request.Shard, request.Principal, func(reader registry.Reader, commitTime int64) (registry.Outcome, *logentry.RecoveryRow, error) {
 		options := &s.manager.options
 		acceptance := registry.Acceptance{
 			Epoch: request.Epoch, Principal: request.Principal, WithoutVault: request.WithoutVault, AllowsMissingCopies: request.AllowMissingCopies, ExpectsVault: options.ExpectsVault,
+			CommitTime: commitTime,
 		}
 		acceptance.ReachableCopies, acceptance.IsReachabilityKnown = options.Store.ListReachableCopies()
 		return registry.AcceptLoss(reader, acceptance)
@@ -127,7 +128,7 @@ func (s *peerService) ReadSharedRevocations(request *nodepb.ReadSharedRevocation
 
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.
 func (s *peerService) submitTask(ctx context.Context, shard uint32, principal string,
-	evaluate func(registry.Reader) (registry.Outcome, *logentry.RecoveryRow, error),
+	evaluate func(reader registry.Reader, commitTime int64) (registry.Outcome, *logentry.RecoveryRow, error),
 ) (*logentry.RecoveryRow, error) {
 	options := &s.manager.options
 	if options.Store == nil {
@@ -136,8 +137,8 @@ func (s *peerService) submitTask(ctx context.Context, shard uint32, principal st
 	var row *logentry.RecoveryRow
 	if _, err := options.Store.Submit(ctx, shard, store.Task{
 		Priority: store.PriorityRevocation, Principal: principal,
-		Evaluate: func(reader registry.Reader, _ registry.Environment) (outcome registry.Outcome, err error) {
-			outcome, row, err = evaluate(reader)
+		Evaluate: func(reader registry.Reader, environment registry.Environment) (outcome registry.Outcome, err error) {
+			outcome, row, err = evaluate(reader, environment.CommitTime)
 			return outcome, err
 		},
 	}); err != nil {

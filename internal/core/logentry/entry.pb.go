@@ -949,8 +949,10 @@ type RecoveryRow struct {
 	EarlierRecoveries []*RecoveryRow `protobuf:"bytes,16,rep,name=earlier_recoveries,json=earlierRecoveries,proto3" json:"earlier_recoveries,omitempty"`
 	// Those of merged_copies that have sent only from a replacement's storage, and may send again. Sorted.
 	ReplacedCopies []string `protobuf:"bytes,17,rep,name=replaced_copies,json=replacedCopies,proto3" json:"replaced_copies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commit time of an operator's acceptance. Zero if an earlier release has evaluated it.
+	AcceptTime    int64 `protobuf:"varint,18,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryRow) Reset() {
@@ -1100,6 +1102,13 @@ func (x *RecoveryRow) GetReplacedCopies() []string {
 		return x.ReplacedCopies
 	}
 	return nil
+}
+
+func (x *RecoveryRow) GetAcceptTime() int64 {
+	if x != nil {
+		return x.AcceptTime
+	}
+	return 0
 }
 
 // HistoryEnd describes how far a replica or a vault copy has a shard's history.
@@ -1905,7 +1914,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\treapplied\x18\x05 \x01(\bR\treapplied\x12!\n" +
 	"\frevoker_hash\x18\v \x01(\x06R\vrevokerHash\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
-	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xbb\x05\n" +
+	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xdc\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12#\n" +
@@ -1928,7 +1937,9 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\atrusted\x18\x0e \x01(\bR\atrusted\x12-\n" +
 	"\x12unconfirmed_voters\x18\x0f \x03(\x06R\x11unconfirmedVoters\x12O\n" +
 	"\x12earlier_recoveries\x18\x10 \x03(\v2 .tessaly.logentry.v1.RecoveryRowR\x11earlierRecoveries\x12'\n" +
-	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\"\x9c\x02\n" +
+	"\x0freplaced_copies\x18\x11 \x03(\tR\x0ereplacedCopies\x12\x1f\n" +
+	"\vaccept_time\x18\x12 \x01(\x03R\n" +
+	"acceptTime\"\x9c\x02\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x129\n" +

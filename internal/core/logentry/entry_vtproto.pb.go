@@ -680,6 +680,13 @@ func (m *RecoveryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.ReplacedCopies) > 0 {
 		for iNdEx := len(m.ReplacedCopies) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReplacedCopies[iNdEx])
@@ -1775,6 +1782,9 @@ func (m *RecoveryRow) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4072,6 +4082,25 @@ func (m *RecoveryRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedCopies = append(m.ReplacedCopies, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptTime", wireType)
+			}
+			m.AcceptTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7682,6 +7711,25 @@ func (m *RecoveryRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplacedCopies = append(m.ReplacedCopies, stringValue)
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptTime", wireType)
+			}
+			m.AcceptTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

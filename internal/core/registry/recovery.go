@@ -117,7 +117,8 @@ func ReadRecovery(reader Reader) (*logentry.RecoveryRow, error) {
 
 // Acceptance is an operator's request to end a quarantine, with what the leader knows of the vault.
 type Acceptance struct {
-	Epoch uint64
+	Epoch      uint64
+	CommitTime int64
 	// Principal is not empty.
 	Principal                         string
 	WithoutVault, AllowsMissingCopies bool
@@ -162,7 +163,7 @@ func AcceptLoss(reader Reader, acceptance Acceptance) (Outcome, *logentry.Recove
 	if err := cmp.Or(t.err, acceptance.checkCopies(row)); err != nil {
 		return Outcome{}, nil, err
 	}
-	row.AcceptedBy = acceptance.Principal
+	row.AcceptedBy, row.AcceptTime = acceptance.Principal, acceptance.CommitTime
 	t.putRow(logentry.SingletonKey(logentry.KindRecovery), row)
 	operations := []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_ACCEPT_LOSS, MutationCount: 1}}
 	return Outcome{Mutations: t.mutations, Operations: operations}, row, t.err

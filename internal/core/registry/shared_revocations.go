@@ -37,9 +37,10 @@ func ScanSharedRevocations(reader Reader, afterTime int64, visit func(*logentry.
 }
 
 // GetSharedLossInterval returns the commit times (after, through] of the other shards' revocations whose part on this shard the
-// recovery may have lost. The repeat of an interrupted revocation may have committed that part.
+// recovery may have lost. The repeat of an interrupted revocation may have committed that part, and one in the
+// quarantine may have overwritten the other shards' rows.
 func GetSharedLossInterval(recovery *logentry.RecoveryRow) (after, through int64) {
-	return recovery.GetMissingSince() - int64(RequestRetention), recovery.GetMissingUntil()
+	return recovery.GetMissingSince() - int64(RequestRetention), max(recovery.GetMissingUntil(), recovery.GetAcceptTime())
 }
 
 // BuildImpliedTombstone returns the tombstone of a secret whose wildcard ID row revokes under every name, and its slot. Otherwise it returns nil.

@@ -199,3 +199,14 @@ func TestSecretWithAnAliasGetsNoImpliedTombstone(t *testing.T) {
 		require.Equal(t, expectsTombstone, hasTombstone)
 	}
 }
+
+func TestSharedLossIntervalEndsAtTheAcceptance(t *testing.T) {
+	f := newFixture(t)
+	f.startEpoch(&logentry.RecoveryRow{MissingUntil: f.GetEnvironment().CommitTime})
+	f.advanceTime(time.Minute)
+	acceptTime := f.GetEnvironment().CommitTime
+	_, recovery, err := registry.AcceptLoss(f, registry.Acceptance{Epoch: testEpoch, Principal: "operator:root", CommitTime: acceptTime})
+	require.NoError(t, err)
+	_, through := registry.GetSharedLossInterval(recovery)
+	require.Equal(t, acceptTime, through)
+}
