@@ -19,7 +19,7 @@ The first three were found by a model's reading, and the others by an independen
 
 | Valid after the acceptance | Cause | Fix |
 |---|---|---|
-| Every token, if the other shards were down during it | Nothing read their rows again. | Each leader sends its rows to every accepted shard, once in each process and epoch, and after it has merged lost revocations itself. |
+| Every token, if the other shards were down during it | Nothing read their rows again. | Each leader sends its rows to every accepted shard, once in each term and epoch, and after it has merged lost revocations itself. |
 | Every token, if the lost part was the repeat of an interrupted revocation | The interval began only 5 s early. | It begins as early as a request ID is remembered. A wildcard has no request ID, so a repeat after 10 minutes renews its time. |
 | The replacement of a merged rotation, and a deleted token that a restore recreated | The bound was the source's end, or the last existing token. | It is the epoch's start, or just below the first later token. |
 | An imported secret whose import was lost too, and then repeated | An import ignored the wildcard. | It returns `REVOKED`. |
@@ -55,3 +55,8 @@ from before the epoch, and then marks its row, so that no repeat scans the marke
 
 The same test repeated a revocation by SHA-256 after an acceptance, and got `REQUEST_ID_REUSED`. The wildcard had brought a tombstone to a secret with an alias, so the gateway resolved the repeat differently.
 Such a secret now gets none (`TestSecretWithAnAliasGetsNoImpliedTombstone`).
+
+## A former leader, and a refused acceptance
+
+A further independent model-run test found two faults in those fixes. A store that led a shard again did not send what another leader had merged meanwhile, so it now sends in each term. Only that test's script shows this.
+And marking a surviving wildcard counted as a lost write, so after a refused acceptance a trusted quarantine no longer ended by itself. The wildcard's test now covers that.

@@ -12,10 +12,11 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
 )
 
 // forwardingState holds the values whose change requires a shard to send its shared revocations to another one again.
-type forwardingState struct{ sourceEpoch, targetEpoch, completedMergeCount uint64 }
+type forwardingState struct{ sourceTerm, targetEpoch, completedMergeCount uint64 }
 
 // forwardSharedRevocations sends the shared revocations of the shards that this store leads to each shard whose loss is accepted,
 // until ctx ends. The acceptance misses those of a shard that is down, or that gets its own lost revocations later.
@@ -31,8 +32,8 @@ func (m *Manager) forwardSharedRevocations(ctx context.Context) {
 			}
 			pending := map[uint32]forwardingState{}
 			for source := range uint32(len(shards)) {
-				state := forwardingState{shards[source].Epoch, shards[target].Epoch, m.options.Store.GetCompletedMergeCount()}
-				if source != target && forwarded[[2]uint32{source, target}] != state && m.findLeader(source, state.sourceEpoch) == m.options.Self.Name {
+				state := forwardingState{m.getLeaderTerm(source), shards[target].Epoch, m.options.Store.GetCompletedMergeCount()}
+				if source != target && state.sourceTerm >= max(shards[source].Epoch, 1) && forwarded[[2]uint32{source, target}] != state {
 					pending[source] = state
 				}
 			}
@@ -49,6 +50,16 @@ func (m *Manager) forwardSharedRevocations(ctx context.Context) {
 		}
 		m.logNewError(ctx, &loggedError, err)
 	}
+}
+
+// getLeaderTerm returns zero unless this store leads the shard. The leader of another term may have merged revocations.
+func (m *Manager) getLeaderTerm(shard uint32) uint64 {
+	if replica := m.options.Store.Host().Replica(store.GetGroup(shard)); replica != nil {
+		if status := replica.Status(); status.IsLeader {
+			return status.Term
+		}
+	}
+	return 0
 }
 
 // forwardToShard returns those of sources whose shared revocations target has. It sends none during a quarantine, which may end without a loss.

@@ -116,6 +116,11 @@ func (r *restorer) mayBeInRange(id token.ID, names NameRange) bool {
 
 // applyLostRow writes a row unless the shard has it, and reports whether that has added a revocation.
 func (r *restorer) applyLostRow(revocation lostRevocation) bool {
+	if own := r.findUnsearchedWildcard(revocation); own != nil {
+		own.Reapplied = true
+		r.putRow(logentry.IDKey(logentry.KindTokenRevocation, revocation.key.TokenID), own)
+		r.recordOperation("", len(r.mutations)-1)
+	}
 	firstMutation, name := len(r.mutations), ""
 	switch revocation.key.Kind {
 	case logentry.KindSecretID:
@@ -176,10 +181,6 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 	if kind == logentry.KindTokenRevocation {
 		id := revocation.key.TokenID
 		prefixes, isMissing := r.mergeWildcardPrefixes(id, revocation.revokerPrefixes)
-		if own := r.findUnsearchedWildcard(revocation); own != nil && !isMissing {
-			own.Reapplied = true
-			r.putRow(logentry.IDKey(kind, id), own)
-		}
 		if !isMissing || id.Expiry() <= r.getWatermark() {
 			return ""
 		}

@@ -178,9 +178,11 @@ func TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost(t *testing.T) 
 	id, err := token.ParseID(f.issue("a", time.Hour))
 	require.NoError(t, err)
 	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revokeToken(id.Digest().BuildWildcardID().String())}})
-	f.loseWrites(func() { f.write(revokeToken(id.String())) })
+	_, recovery := f.loseWrites(func() { f.write(revokeToken(id.String())) })
+	recovery.AcceptedBy, recovery.Trusted, recovery.UnconfirmedVoters = "", true, []uint64{1}
+	f.startEpoch(recovery)
 	rows := []*logentry.Row{buildRevocation(t, logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID()), 0)}
-	f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: rows})
+	require.True(t, f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: rows}).GetTrusted(), "a surviving row is no evidence of a loss")
 	require.Equal(t, stateRevoked, f.getToken(id.String()).GetState())
 	require.Nil(t, f.searchWildcards(rows).WildcardSearch, "a repeat scans no markers")
 }
