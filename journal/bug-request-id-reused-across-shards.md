@@ -55,11 +55,14 @@ It still misses a request if all stores that both have reached restart in betwee
 
 A request with an ID from the Go client reserves nothing, so a program that reused the ID before that request arrived had both executed. The ID itself shows the reuse: its hash is that of other records.
 
-**Fix.** The gateway rejects such an ID without a look-up, if it has a tag. The client had one only with an admin token, and now always adds the tag's separator, which earlier gateways and clients accept.
+**Fix.** The gateway rejects such an ID without a look-up, if it has a tag. The client adds one only with an admin token.
 
-**Still open** for a certificate's client of 8c07e75 or 31139cc, whose IDs have no tag. The client of 3c33107 has random bits in place of the hash, so each of its new requests has the form of a reuse, and must run.
-Only a reservation for every write could tell the two apart, at the cost in the table above; upgrading the client costs nothing. `TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` keeps its marker for those IDs.
+**Failed attempt.** A certificate's client added the separator alone, so its IDs ended with a full stop. An independent model-run test read the ID from an error message as a word, without the stop: the repeat ran again and enabled
+an account that had been disabled since, in 2 of 2 runs. A constant tag would be dropped in the same way, and earlier clients would refuse to repeat it. That part is undone; `TestEmptyTagLeavesTheIDUnchanged` fails with it.
+
+**Still open** for a certificate's client, whose IDs have no tag. The client of 3c33107 has random bits in place of the hash, so each of its new requests has the form of a reuse, and must run.
+Only a reservation for every write could tell the two apart, at the cost in the table above. `TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` keeps its marker for those IDs.
 
 **Test.** `TestRequestIDOfTheGoClientIsRejectedForOtherRecords`, on processes. It fails without the fix.
 
-**Cost.** One byte in the ID. An ID from a refused or expired request cannot be used for other records either.
+**Cost.** A tagged ID from a refused or expired request cannot be used for other records either.

@@ -14,15 +14,16 @@ import (
 func TestRequestIDOfTheGoClientIsRejectedForOtherRecords(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
 	names := c.createAccountOnEveryShard()
+	admin := c.openAdminClient("a1", c.createAccountWithToken("services/admin", "tessaly:write", "tessaly:revoke").Token)
 	cancelled, cancel := context.WithCancel(c.ctx)
 	cancel()
-	_, err := c.operator.Write(cancelled, client.DeleteAccount{Name: names[0]})
+	_, err := admin.Write(cancelled, client.DeleteAccount{Name: names[0]})
 	var failure *client.Error
 	require.ErrorAs(t, err, &failure)
 	require.NotEmpty(t, failure.RequestID)
 	deleteAccount := func(name string) error {
 		_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
-			return c.openGatewayClient("a1").Write(c.ctx, client.DeleteAccount{Name: name}, client.WithRequestID(failure.RequestID))
+			return admin.Write(c.ctx, client.DeleteAccount{Name: name}, client.WithRequestID(failure.RequestID))
 		})
 		return err
 	}

@@ -82,14 +82,17 @@ func decodeID(requestID string) []byte {
 // IsGeneratedForOthers reports whether requestID is a result of AddTag for other records than those of operations. Without a
 // tag, it could be an ID of the second release's client, which has random bits in place of the hash.
 func IsGeneratedForOthers(requestID string, operations ...*tessalyv1.Operation) bool {
-	id, tag, hasTag := strings.Cut(requestID, tagSeparator)
+	id, tag, _ := strings.Cut(requestID, tagSeparator)
 	// A caller's hexadecimal ID decodes too.
-	return hasTag && (tag == "" || len(tag) == TagLength) && strings.Trim(id, "0123456789ABCDEF") != "" &&
+	return len(tag) == TagLength && strings.Trim(id, "0123456789ABCDEF") != "" &&
 		IsGenerated(id) && !IsGeneratedFor(id, operations...)
 }
 
 // AddTag appends a tag, which is empty or has TagLength characters, to a result of Generate.
 func AddTag(requestID, tag string) string {
+	if tag == "" {
+		return requestID
+	}
 	return requestID + tagSeparator + tag
 }
 

@@ -21,14 +21,19 @@ func TestGeneratedIDIsBoundToItsRecords(t *testing.T) {
 	require.False(t, IsGeneratedFor(id, revokePrefix))
 	require.False(t, IsGeneratedFor("chosen", revokeAccount("a")))
 
-	for _, tag := range []string{"", "12345678"} {
-		require.False(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("a")))
-		require.True(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("b")))
-		require.True(t, IsGeneratedForOthers(AddTag(RemoveTime(id), tag), revokeAccount("b")))
-	}
+	const tag = "12345678"
+	require.False(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("a")))
+	require.True(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("b")))
+	require.True(t, IsGeneratedForOthers(AddTag(RemoveTime(id), tag), revokeAccount("b")))
 	for _, chosen := range []string{id, id + ".retry", "0123456789ABCDEF0123456789ABCDEF.20270101", "chosen."} {
 		require.False(t, IsGeneratedForOthers(chosen, revokeAccount("b")), "request_id=%s", chosen)
 	}
+}
+
+// A caller that copies the ID from an error message would omit a trailing separator.
+func TestEmptyTagLeavesTheIDUnchanged(t *testing.T) {
+	id := Generate()
+	require.Equal(t, id, AddTag(id, ""))
 }
 
 func TestIDsAreDistinctAndOrderedByTime(t *testing.T) {
