@@ -18,8 +18,11 @@ This was first left open: refusing the state would lose every write since the fr
 the oldest IDs over 256 MiB were dropped silently. So were those from before a gap.
 
 **Fix.** In place of the missing rows the vault sends one marker row in their time bucket, which expires with that bucket. For 16 minutes after a recovery, a leader that finds a marker refuses each operation without a stored result, with `UNAVAILABLE`.
-It spares revocations, and requests whose generated ID is newer than the recovery, which includes all without an ID. Only the leader evaluates, so replicas of different releases cannot diverge. An earlier release ignores the marker.
+It spares revocations of one token, and requests whose generated ID is newer than the recovery, which includes all without an ID. Only the leader evaluates, so replicas of different releases cannot diverge. An earlier release ignores the marker.
 A field of the recovery row would be more direct, but that row is written before the vault has read the entries.
+
+The first version spared every revocation. An independent model-run test repeated revocations by account name and by prefix after such a rebuild: each committed again and permanently revoked tokens issued since, in 2 of 2 runs.
+Only the revocation of one token is idempotent, so the others are now refused too (`TestRevocationByNameOrPrefixWhoseRowARebuildHasLostTakesEffectOnce`).
 
 **Not covered.** The IDs from before an earlier recovery within those 16 minutes, and from before a gap that is not permanent yet (`TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, expected to fail). Marking the first would make every repeated recovery refuse callers' own IDs; that was not tried.
 Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end.
@@ -27,4 +30,4 @@ Nor is anything refused while commit times are over 16 minutes ahead of the cloc
 **Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and the unmarked `TestRequestIDs...AreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
 succeeded in 2 of 2 runs without the refusal, and was refused in 3 of 3 with it. That run is not among the tests, because it races with the vault's detection of the damage.
 
-**Cost.** Each write with a request ID reads the recovery row. After such a rebuild, a caller that chooses its own IDs can only revoke on that shard for 16 minutes.
+**Cost.** Each write with a request ID reads the recovery row. After such a rebuild, a caller that chooses its own IDs can only revoke single tokens on that shard for 16 minutes; any other revocation must omit the ID.

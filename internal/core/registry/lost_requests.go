@@ -42,9 +42,10 @@ func (e *evaluator) mayHaveLostRequest(retained requestBuckets, requestID string
 	return false
 }
 
-// checkNotLostRequest refuses an operation that may have run before. A revocation may run again, since it grants nothing.
+// checkNotLostRequest refuses an operation that may have run before. The revocation of one token is idempotent;
+// one by name or prefix would also revoke the tokens issued since.
 func (e *evaluator) checkNotLostRequest(operation *tessalyv1.Operation) error {
-	if !e.mayBeLostRequest || IsRevocation(operation) && operation.GetRotateToken() == nil {
+	if !e.mayBeLostRequest || operation.GetRevokeToken() != nil {
 		return nil
 	}
 	return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,

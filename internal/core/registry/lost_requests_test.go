@@ -60,6 +60,7 @@ func TestRequestWhoseRowARebuildHasLostTakesEffectOnce(t *testing.T) {
 		f.write(deleteAccount("a"))
 	}
 	kept := f.submit(admin, "kept", createAccount("b"))
+	tokenID := f.issue("b", 24*time.Hour)
 	f.rebuildWithoutRequestRows(lost...)
 
 	for _, requestID := range lostIDs {
@@ -71,7 +72,7 @@ func TestRequestWhoseRowARebuildHasLostTakesEffectOnce(t *testing.T) {
 	}
 	// The revocation gives the batch a row, which decides nothing about the deletion.
 	for range 2 {
-		requireResultReasons(t, f.submit(admin, "batch", deleteAccount("b"), revokeAccount("b")), unavailable, committed)
+		requireResultReasons(t, f.submit(admin, "batch", deleteAccount("b"), revokeToken(tokenID)), unavailable, committed)
 	}
 
 	f.sweepFor(registry.RequestRetention - time.Minute)
@@ -80,6 +81,24 @@ func TestRequestWhoseRowARebuildHasLostTakesEffectOnce(t *testing.T) {
 	requireResultReasons(t, f.submit(admin, "later", createAccount("a")), committed)
 	f.sweepFor(3 * registry.RequestRetention)
 	require.Zero(t, f.Rows.Count(logentry.KindRequest))
+}
+
+func TestRevocationByNameOrPrefixWhoseRowARebuildHasLostTakesEffectOnce(t *testing.T) {
+	for name, operation := range map[string]*tessalyv1.Operation{
+		"account": revokeAccount("app/a"), "account_tokens": revokeAccountTokens("app/a"), "prefix": revokePrefix("app/"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.write(createAccount("app/a"))
+			lost := f.submit(operator, "chosen", operation)
+			require.Nil(t, lost.Results[0].GetError())
+			f.write(deleteAccount("app/a"))
+			f.write(createAccount("app/a"))
+			f.rebuildWithoutRequestRows(lost)
+			requireResultReasons(t, f.submit(operator, "chosen", operation), tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+			requireResultReasons(t, f.submit(operator, f.generateRequestID(), operation), tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED)
+		})
+	}
 }
 
 func TestRebuildWithEveryRequestRowRefusesNoRequestID(t *testing.T) {
