@@ -2,39 +2,48 @@ package tests
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
-// The gateway's delay keeps writes in transit whose admin token it checked before the restore removed that.
-func TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished(t *testing.T) {
-	const writerCount, maxWriteInterval = 32, 500 * time.Millisecond
-	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+// issueWriterAdminToken returns an archived admin token for ledgerAccount, which a restore of admins/ to targetTime removes.
+func (c *restoreCluster) issueWriterAdminToken() (targetTime time.Time, adminToken string) {
 	scopes := []string{"tessaly:write:" + ledgerAccount}
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	target := c.commitWrite(client.CreateAccount{Name: "admins/writer", Scopes: scopes})
 	admin := c.commitWrite(client.IssueToken{Account: "admins/writer", Scopes: scopes})
 	c.waitForArchive(admin.CommitTime)
-	require.NoError(t, c.SetNetworkDelay("gateway-a1", 100*time.Millisecond))
-	service, ctx := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")), metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+admin.Token)
+	return target.CommitTime, admin.Token
+}
+
+// startAdminTokenWriters writes through gateway-a1 until stopWriters, which returns the latest commit time. The gateway's
+// delay keeps writes in transit whose adminToken it has already checked.
+func (c *restoreCluster) startAdminTokenWriters(adminToken string) (stopWriters func() time.Time) {
+	const writerCount, maxWriteInterval = 32, 500 * time.Millisecond
+	require.NoError(c.t, c.SetNetworkDelay("gateway-a1", 100*time.Millisecond))
+	service, ctx := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")), metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+adminToken)
 
 	var writers sync.WaitGroup
 	var commitCount atomic.Int64
 	lastCommitTimes, stop := make([]time.Time, writerCount), make(chan struct{})
-	stopWriters := sync.OnceFunc(func() {
+	stopWriters = sync.OnceValue(func() time.Time {
 		close(stop)
 		writers.Wait()
+		return slices.MaxFunc(lastCommitTimes, time.Time.Compare)
 	})
-	defer stopWriters()
+	c.t.Cleanup(func() { stopWriters() })
 	for index := range writerCount {
 		writers.Go(func() {
 			for {
@@ -53,10 +62,45 @@ func TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished(t *tes
 	c.waitUntil(func() error {
 		return expectTrue(commitCount.Load() >= writerCount, "commit_count=%d, expected at least %d", commitCount.Load(), writerCount)
 	})
-	job := c.restorePrefix("admins/", target.CommitTime)
-	stopWriters()
+	return stopWriters
+}
+
+func TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished(t *testing.T) {
+	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+	targetTime, adminToken := c.issueWriterAdminToken()
+	stopWriters := c.startAdminTokenWriters(adminToken)
+	job := c.restorePrefix("admins/", targetTime)
 	require.Equal(t, restoreCounts{TokensRemoved: 1}, job.restoreCounts)
-	for _, commitTime := range lastCommitTimes {
-		require.Less(t, commitTime, job.CloseTime)
+	require.Less(t, stopWriters(), job.CloseTime)
+}
+
+// The disagreement prolongs the authorization deadlines, and the cut withholds the gateway's writes until the job has finished.
+// The bug shows only if the cut falls between the check of a write's admin token and the delivery of that write.
+func TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree(t *testing.T) {
+	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+	targetTime, adminToken := c.issueWriterAdminToken()
+	c.pinLeader(ledgerAccount, "c1")
+	c.stepClocksOfTwoZones(30 * time.Second)
+	c.waitForProblem("gateway-a1", "do not establish the time")
+	stopWriters := c.startAdminTokenWriters(adminToken)
+	require.NoError(t, c.CutOneWay("gateway-a1", "c1"))
+	// The gateway sends further writes during this time. The pause keeps it from cancelling them.
+	time.Sleep(300 * time.Millisecond)
+	require.NoError(t, c.PauseNode("gateway-a1"))
+	job := c.restorePrefix("admins/", targetTime)
+	require.Equal(t, restoreCounts{TokensRemoved: 1}, job.restoreCounts)
+	require.NoError(t, c.Heal())
+	// The leader evaluates the withheld writes during this time.
+	time.Sleep(time.Second)
+	require.NoError(t, c.ResumeNode("gateway-a1"))
+	stopWriters()
+
+	lateTokenCount := 0
+	for issued, err := range c.operator.ListTokens(c.ctx, ledgerAccount) {
+		require.NoError(t, err)
+		if issued.CreateTime.After(job.CloseTime) {
+			lateTokenCount++
+		}
 	}
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Zero(t, lateTokenCount, "tokens were issued after the job's close_time") })
 }

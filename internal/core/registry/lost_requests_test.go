@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // generateRequestID is requestid.Generate for the fixture's clock.
@@ -106,4 +108,21 @@ func TestRebuildWithEveryRequestRowRefusesNoRequestID(t *testing.T) {
 	f.submit(admin, "first", createAccount("a"))
 	f.rebuildWithoutRequestRows()
 	require.Nil(t, f.submit(admin, "second", createAccount("b")).Results[0].GetError())
+}
+
+func TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks(t *testing.T) {
+	f := newFixture(t)
+	lost := f.submit(admin, "chosen", createAccount("a"))
+	f.write(deleteAccount("a"))
+	f.rebuildWithoutRequestRows(lost)
+	evaluateRepeat := func(commitTimeLead time.Duration) registry.Outcome {
+		environment := f.GetEnvironment()
+		environment.CommitTimeLead = commitTimeLead
+		outcome, err := registry.Evaluate(f, environment, f.prepareRequest(admin, "chosen", createAccount("a")))
+		require.NoError(t, err)
+		return outcome
+	}
+	require.Empty(t, evaluateRepeat(registry.RequestRetention).Operations)
+	repeat := evaluateRepeat(registry.RequestRetention + time.Second)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, repeat.Operations, "the deleted account was created again") })
 }

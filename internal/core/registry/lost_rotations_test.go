@@ -135,3 +135,39 @@ func TestLostRotationStaysAtomicWhileItsAccountIsDisabled(t *testing.T) {
 	require.Equal(t, stateRevoked, f.getToken(old).GetState())
 	require.Equal(t, stateActive, f.getToken(replacement).GetState())
 }
+
+// The abandoned replica has logged the revocation, which was never answered. The earlier token is still active after the later
+// one's issuance, so the revocation follows both and must cover both. After an acknowledged one, the later token is a replacement.
+func TestUnansweredNameRevocationThatIsMergedLateStaysAtomic(t *testing.T) {
+	for name, revocation := range map[string]*tessalyv1.Operation{"account tokens": revokeAccountTokens("a"), "prefix": revokePrefix("a")} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.write(createAccount("a"))
+			earlier := f.issue("a", time.Hour)
+			abandoned, _ := f.loseWrites(func() { f.write(revocation) })
+			later := f.issue("a", time.Hour)
+			require.Equal(t, stateActive, f.getToken(earlier).GetState())
+			f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: listRevocationRows(abandoned)})
+			earlierState, laterState := f.getToken(earlier).GetState(), f.getToken(later).GetState()
+			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, earlierState.String(), laterState.String()) })
+		})
+	}
+}
+
+// The abandoned replica has logged the rotation, which was never answered. The deletion finds the token active, so the rotation
+// cannot precede it, and a rotation that follows it is rejected.
+func TestUnansweredRotationOfATokenThatWasDeletedSinceStaysAtomic(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
+	target := maps.Clone(f.Rows)
+	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
+	f.write(deleteToken(old))
+	f.mergeRotations(abandoned, recovery)
+	isReplaced := f.getToken(replacement) != nil
+	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
+	f.completeJob("job", target)
+	require.NotNil(t, f.getToken(old))
+	isRevoked := f.getToken(old).GetState() == stateRevoked
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, isReplaced, isRevoked, "only the rotation's revocation was merged") })
+}
