@@ -15,6 +15,8 @@ The checker keeps two exemptions for an unanswered write that a replica may have
 | A rotation whose token was deleted before the merge has no replacement. | Creating a valid token after its predecessor was withdrawn, from a row that the shard no longer has. |
 | A revocation of a name or prefix takes effect late, and spares the tokens from after the recovery. | Revoking those too. After an acknowledged revocation they are its replacements. |
 
+Both are open bugs: `TestUnansweredRotationOfATokenThatWasDeletedSinceStaysAtomic` and `TestUnansweredNameRevocationThatIsMergedLateStaysAtomic` are expected to fail.
+
 **Tests.** `TestLostRotationStaysAtomicWhileItsAccountIsDisabled`, and a case of `TestCommandsThatMayLoseWrites`.
 
 **Cost.** None.

@@ -25,7 +25,7 @@ The first version spared every revocation. An independent model-run test repeate
 Only the revocation of one token is idempotent, so the others are now refused too (`TestRevocationByNameOrPrefixWhoseRowARebuildHasLostTakesEffectOnce`).
 
 **Not covered.** The IDs from before an earlier recovery within those 16 minutes, and from before a gap that is not permanent yet (`TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, expected to fail). Marking the first would make every repeated recovery refuse callers' own IDs; that was not tried.
-Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end.
+Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end (`TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks`, expected to fail).
 
 **Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and the unmarked `TestRequestIDs...AreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
 succeeded in 2 of 2 runs without the refusal, and was refused in 3 of 3 with it. That run is not among the tests, because it races with the vault's detection of the damage.

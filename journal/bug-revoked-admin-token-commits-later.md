@@ -72,8 +72,10 @@ A restore added no fence, so the write of a token that it removed could commit a
 **Fix.** A step that changes an account with a scope to write or revoke, or one of its tokens, sets a flag in the job's row. After the last step, the copy that finishes the shard first waits until the deadlines of such writes have passed.
 The flag survives a change of leader or of copy. Waiting in every job would need no flag, but would slow the restores that touch no admin account.
 
-**Not covered.** Clocks that disagree prolong the deadlines, and the wait does not follow. A cancelled job, and a vault node or leader of an earlier release, do not wait.
+**Open.** Such a write can still commit between the step and the job's end (`TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken`, expected to fail).
+Clocks that disagree prolong the deadlines, and the wait does not follow (`TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree`, on processes, allowed to fail).
+With two zones 30 s ahead, that test got tokens issued after the job in 4 of 4 runs, and with correct clocks in 0 of 3. A cancelled job, and a vault node or leader of an earlier release, do not wait.
 
-**Test.** `TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished`, on processes. It replaces a marked test that required a refusal from the step on, which no withdrawal provides: each promises it from its return.
+**Test.** `TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished`, on processes.
 
 **Cost.** 1.6 s for such a restore.

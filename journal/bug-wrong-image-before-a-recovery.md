@@ -15,7 +15,7 @@ No difference counts if a row proves a rollback: it is older than the image's or
 **Failed attempt.** The first fix trusted the missing interval, and knew a rollback only by an older revision. A second model-run test returned the stores to a backup under an earlier release, whose recovery row then
 reports no loss. An account that was deleted before the image, or created on the backup, made all copies discard a right image. The 42 right images of a `tessaly verify` run had not shown that.
 
-**Tests.** `TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage`, `TestRevisionsOfARolledBackStateDiscardNoImage`, `TestRollbackThatARecoveryDoesNotReportDiscardsNoImage`. The testers' scenarios were repeated on processes.
+**Tests.** `TestRevisionsOfALaterEpochCountOnlyIfItContinuesTheImage`, `TestRevisionsOfARolledBackStateDiscardNoImage`, `TestRollbackThatARecoveryDoesNotReportDiscardsNoImage`. The scenarios of both model-run tests were repeated on processes.
 
 **Not fixable.** A record that the image lacks and a later state has was either omitted, or deleted and brought back by an unreported rollback. Without the evidence above, both leave the same bytes.
 The copy then discards the image, which is a reported gap, unless a record that was written after the image is gone. In that case it serves the image, which may be wrong. `TestWrongImageIsToldFromAnUnreportedRollback` is expected to fail.

@@ -56,7 +56,7 @@ leaderless until an operator decides. That happened in 31 of the 6,000 seeds, ha
 The simulation then dropped every floor, as an operator might. Committed entries were replaced in 9 of 5,000 seeds, so the
 override's documentation says to force only a majority that includes the newest log.
 
-That wait is unavoidable. `TestUnreachableFloorMayHideACommittedEntry` runs two histories that end with equal disks on all
+That wait is unavoidable. A test of the reimplemented Raft host, since deleted with it, ran two histories that end with equal disks on all
 three voters. In one the lost entry never left the leader; in the other it was committed, and both copies were rolled back. Any rule
 that resumes the first loses an acknowledged write in the second. A leader could report what each follower has acknowledged, which would
 lower some floors, but not after a reboot of all three, as in that test. Seeds without the overlap always recover.
