@@ -102,5 +102,7 @@ func TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree(t *t
 			lateTokenCount++
 		}
 	}
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Zero(t, lateTokenCount, "tokens were issued after the job's close_time") })
+	knownbug.AllowFailure(t, func(t assert.TestingT) {
+		assert.Zero(t, lateTokenCount, "tokens were issued after the job's close_time")
+	})
 }

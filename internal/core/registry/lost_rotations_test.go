@@ -169,5 +169,7 @@ func TestUnansweredRotationOfATokenThatWasDeletedSinceStaysAtomic(t *testing.T) 
 	f.completeJob("job", target)
 	require.NotNil(t, f.getToken(old))
 	isRevoked := f.getToken(old).GetState() == stateRevoked
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, isReplaced, isRevoked, "only the rotation's revocation was merged") })
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Equal(t, isReplaced, isRevoked, "only the rotation's revocation was merged")
+	})
 }
