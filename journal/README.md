@@ -63,6 +63,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An operator that the stores denied could open and cancel restores](bug-denied-operator-opens-restore.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
+- [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
