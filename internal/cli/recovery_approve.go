@@ -148,7 +148,7 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 func buildUnreachableSeedError(unreachableStores map[uint32]string) error {
 	var errs []error
 	for _, shard := range slices.Sorted(maps.Keys(unreachableStores)) {
-		errs = append(errs, fmt.Errorf("shard=%d may still wait on store %q, which the vault cannot reach; start it, and repeat the command", shard, unreachableStores[shard]))
+		errs = append(errs, fmt.Errorf("shard=%d may still wait on store %q, which the vault cannot reach or which has not learned of the recovery; start it if it is down, and repeat the command", shard, unreachableStores[shard]))
 	}
 	return errors.Join(errs...)
 }

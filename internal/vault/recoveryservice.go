@@ -46,7 +46,7 @@ func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv
 func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.ListWaitingShardsResponse {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
-	response, hasAnswered := &vaultv1.ListWaitingShardsResponse{UnreachableStores: map[uint32]string{}}, map[string]bool{}
+	response, answers := new(vaultv1.ListWaitingShardsResponse), map[string]*nodepb.ListImportsResponse{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, store := range r.server.stores.ListStores() {
@@ -58,16 +58,29 @@ func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.Lis
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			hasAnswered[store.Name] = listed != nil
-			maps.Copy(response.UnreachableStores, listed.GetSeedNames())
+			answers[store.Name] = listed
 			if response.Shards = append(response.Shards, shards...); err != nil {
 				response.Problems = append(response.Problems, fmt.Sprintf("store=%s: %v", store.Name, err))
 			}
 		})
 	}
 	calls.Wait()
-	maps.DeleteFunc(response.UnreachableStores, func(_ uint32, name string) bool { return hasAnswered[name] })
+	response.UnreachableStores = findUnconfirmedSeeds(answers)
 	return response
+}
+
+// findUnconfirmedSeeds returns, by shard, the seed that another store names and that does not name itself. It has not answered,
+// or its topology lacks the recovery. answers is keyed by store name.
+func findUnconfirmedSeeds(answers map[string]*nodepb.ListImportsResponse) map[uint32]string {
+	seedNames := map[uint32]string{}
+	for _, answer := range answers {
+		for shard, name := range answer.GetSeedNames() {
+			if answers[name].GetSeedNames()[shard] != name {
+				seedNames[shard] = name
+			}
+		}
+	}
+	return seedNames
 }
 
 // listStoreImports returns those of this node's shards for which store waits.

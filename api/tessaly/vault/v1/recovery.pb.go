@@ -63,7 +63,7 @@ type ListWaitingShardsResponse struct {
 	Shards []*WaitingShard        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The stores and vault nodes that did not answer.
 	Problems []string `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
-	// By shard, the store that did not answer although the others expect it to receive the shard's state.
+	// By shard, the store that the others expect to receive the shard's state, if it did not answer or does not know that yet.
 	UnreachableStores map[uint32]string `protobuf:"bytes,3,rep,name=unreachable_stores,json=unreachableStores,proto3" json:"unreachable_stores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
