@@ -219,13 +219,19 @@ func (i *Injector) advanceRecovery(ctx context.Context, fault *history.Fault) er
 	case counts["accepted"]+counts["quarantined"] == len(status.Shards):
 		// A failed attempt to accept may still take effect, so only the time before the first one counts.
 		if wakeup.Sleep(ctx, quarantineTime); counts["accepted"] == 0 && fault.QuarantineEnd == 0 {
-			fault.Loss.Start = min(max(fault.Loss.Start, history.Time(status.MissingSince.UnixNano())), fault.Loss.End)
+			fault.Loss.Start = computeLossStart(*fault.Loss, status.MissingSince, i.Recorder.GetWallClockOffset())
 			fault.QuarantineEnd = i.Recorder.Now()
 		}
 		return errors.Join(pending, i.runCommand(ctx, nil, "recovery", "accept", "--missing-since", status.MissingSince.Format(time.RFC3339Nano)))
 	default:
 		return pending
 	}
+}
+
+// computeLossStart returns missingSince in the recorder's time, limited to loss. missingSince is a time of the wall clock,
+// which is wallClockOffset ahead of the recorder.
+func computeLossStart(loss history.Interval, missingSince time.Time, wallClockOffset time.Duration) history.Time {
+	return min(max(loss.Start, history.Time(missingSince.UnixNano()).Add(-wallClockOffset)), loss.End)
 }
 
 // resolveForks has the vault operator accept the new history of each shard with a fork, once. It returns nil when

@@ -48,6 +48,12 @@ func NewRecorder() *Recorder { return &Recorder{origin: time.Now()} }
 // Now returns the recorder's time, which a step of the wall clock does not affect.
 func (r *Recorder) Now() Time { return Time(r.origin.UnixNano()).Add(time.Since(r.origin)) }
 
+// GetWallClockOffset returns the wall clock's time minus the recorder's: the sum of the wall clock's steps since NewRecorder.
+func (r *Recorder) GetWallClockOffset() time.Duration {
+	now := time.Now()
+	return time.Duration(now.UnixNano()-r.origin.UnixNano()) - now.Sub(r.origin)
+}
+
 // Add sets the event's End to the current time, and records it. The caller must not modify it afterwards.
 func (r *Recorder) Add(event *Event) {
 	event.End = r.Now()
