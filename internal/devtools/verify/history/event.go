@@ -39,7 +39,7 @@ const (
 
 // Expiry, admin tokens, restores, calls to the vault, and observations of the harness.
 const (
-	// CheckExpiry is a check of a token that is issued, is never changed, and expires at ExpireTime.
+	// CheckExpiry is a check of a token that is issued, is never changed, and expires at ExpireTime on the recorder's clock.
 	CheckExpiry Kind = "check_expiry"
 	// UseAdminToken is a request whose only credential is the admin token TokenID, which is issued and is changed
 	// only by its revocation. OK means that the gateway accepted the token, and Rejected that it did not.

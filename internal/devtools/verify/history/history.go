@@ -15,6 +15,9 @@ import (
 // FormatVersion is the version of the file format: a Header, then one Event per line, all as JSON.
 const FormatVersion = 1
 
+// maxOffsetError bounds the error of GetWallClockOffset.
+const maxOffsetError = time.Millisecond
+
 // Header describes a recording.
 type Header struct {
 	Version int    `json:"version"`
@@ -37,21 +40,32 @@ type History struct {
 
 // Recorder collects events on one monotonic clock. It is safe for concurrent use.
 type Recorder struct {
-	origin time.Time
-	mutex  sync.Mutex
-	events []*Event
+	origin        time.Time
+	readWallClock func() time.Time
+	mutex         sync.Mutex
+	events        []*Event
 }
 
 // NewRecorder returns a recorder whose clock starts at the wall clock's time.
-func NewRecorder() *Recorder { return &Recorder{origin: time.Now()} }
+func NewRecorder() *Recorder { return NewRecorderWithWallClock(time.Now) }
+
+// NewRecorderWithWallClock is NewRecorder with readWallClock as the wall clock of GetWallClockOffset.
+func NewRecorderWithWallClock(readWallClock func() time.Time) *Recorder {
+	return &Recorder{origin: time.Now(), readWallClock: readWallClock}
+}
 
 // Now returns the recorder's time, which a step of the wall clock does not affect.
 func (r *Recorder) Now() Time { return Time(r.origin.UnixNano()).Add(time.Since(r.origin)) }
 
 // GetWallClockOffset returns the wall clock's time minus the recorder's: the sum of the wall clock's steps since NewRecorder.
 func (r *Recorder) GetWallClockOffset() time.Duration {
-	now := time.Now()
-	return time.Duration(now.UnixNano()-r.origin.UnixNano()) - now.Sub(r.origin)
+	for {
+		// A preemption between the readings would count as a step.
+		before, wallTime, after := r.Now(), r.readWallClock(), r.Now()
+		if after <= before.Add(maxOffsetError) {
+			return wallTime.Sub(before.AsTime())
+		}
+	}
 }
 
 // Add sets the event's End to the current time, and records it. The caller must not modify it afterwards.

@@ -68,9 +68,17 @@ func (w *worker) checkExpiry(ctx context.Context, token expiringToken) {
 	ctx, cancel := context.WithTimeout(ctx, shortTimeout)
 	defer cancel()
 	destination := pick(w, w.gateways)
-	request := history.Request{Account: token.account, TokenID: token.id, ExpireTime: history.Time(token.expireTime.UnixNano()), HasSendTime: w.hasChance(50)}
+	request := history.Request{Account: token.account, TokenID: token.id, HasSendTime: w.hasChance(50)}
+	startOffset := w.recorder.GetWallClockOffset()
 	event := &history.Event{Kind: history.CheckExpiry, Node: destination.name, Protocol: protocolGRPC, Request: request, Start: w.recorder.Now()}
 	var err error
 	event.Result, err = destination.checkWithGRPC(ctx, token.secret, request)
+	// expireTime is on the wall clock. If that stepped during the check, the gateway may have read it before or after the step.
+	endOffset := w.recorder.GetWallClockOffset()
+	offset := max(startOffset, endOffset)
+	if event.Result.State == history.StateActive {
+		offset = min(startOffset, endOffset)
+	}
+	event.Request.ExpireTime = history.Time(token.expireTime.UnixNano()).Add(-offset)
 	w.recorder.AddResult(event, err)
 }
