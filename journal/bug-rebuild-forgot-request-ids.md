@@ -27,7 +27,8 @@ Only the revocation of one token is idempotent, so the others are now refused to
 **Not covered.** The IDs from before an earlier recovery within those 16 minutes, and from before a gap that is not permanent yet (`TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, expected to fail). Marking the first would make every repeated recovery refuse callers' own IDs; that was not tried.
 Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end (`TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks`, expected to fail).
 
-**Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and the unmarked `TestRequestIDs...AreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
+**Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and `TestRequestIDsOfASegmentThatNoCopyCanReadAreReportedAsLost`,
+`TestRequestIDsOfARecentPermanentGapAreReportedAsLost` and `TestRequestIDsOverTheMemoryLimitAreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
 succeeded in 2 of 2 runs without the refusal, and was refused in 3 of 3 with it. That run is not among the tests, because it races with the vault's detection of the damage.
 
 **Cost.** Each write with a request ID reads the recovery row. After such a rebuild, a caller that chooses its own IDs can only revoke single tokens on that shard for 16 minutes; any other revocation must omit the ID.

@@ -58,5 +58,5 @@ Such a secret now gets none (`TestSecretWithAnAliasGetsNoImpliedTombstone`).
 
 ## A former leader, and a refused acceptance
 
-A further independent model-run test found two faults in those fixes. A store that led a shard again did not send what another leader had merged meanwhile, so it now sends in each term. Only that test's script shows this.
-And marking a surviving wildcard counted as a lost write, so after a refused acceptance a trusted quarantine no longer ended by itself. The wildcard's test now covers that.
+A further independent model-run test found two faults in those fixes. A store that led a shard again did not send what another leader had merged meanwhile, so it now sends in each term. `TestFormerLeaderForwardsARevocationThatAnotherLeaderHasMerged`, on processes, fails without that.
+And marking a surviving wildcard counted as a lost write, so after a refused acceptance a trusted quarantine no longer ended by itself. The mark is now written apart from the merged rows, and `TestSurvivingWildcardRevokesTheTokenWhoseOwnRevocationIsLost` covers that.

@@ -13,5 +13,6 @@ joins the same group or the group lacks a voter. The first version missed the st
 limit could be started and abandoned forever.
 
 **Tests.** `TestMissingVoterIsPromotedWhileAnotherLearnerIsBehind`, `TestMoveOntoAStoreThatIsLowOnSpaceIsRedirectedIfAnotherWaitsForIt` and `TestLearnerOnAStoreThatIsLowOnSpaceDelaysNoOtherGroup`, on the planner.
+Each fails without its rule. None of them showed that a leader takes the promotion step, so `TestReplacedDiskBecomesAVoterWhileAnotherLearnerIsBehind` does, on processes.
 
 **Cost.** One more configuration change. If no other store can take the redirected replica, a drain from the same group still waits for space.

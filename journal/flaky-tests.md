@@ -76,3 +76,7 @@ Reclaiming up to twice the minimum would compact the whole database continuously
 ## A target time before the epoch's image
 
 `TestRestoreReappliesARevocationThatARollbackLost` chose its target 0.3 s before a copy had taken the new epoch's image, and the vault rightly refused it. The test now waits for that image.
+
+## HTTP/2 output on saturated CPUs
+
+In the tests of HTTP/2 output, the server's write could start after it had read the pings, and a header timeout of zero closed the connection. They now wait for the blocked write.

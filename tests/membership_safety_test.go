@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -224,4 +225,37 @@ func TestStoreWhoseFormerVotersWereReplacedServesItsLogToTheVault(t *testing.T) 
 			"restorable_intervals=%v, expected the first to include %s", status.RestorableIntervals, unarchived.CommitTime)
 	})
 	c.requireRestoredVersion(unarchived.CommitTime, "unarchived")
+}
+
+// The target of a move is cut off from the shard's leader alone, so it stays a learner and the move is not redirected.
+func TestReplacedDiskBecomesAVoterWhileAnotherLearnerIsBehind(t *testing.T) {
+	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 1}))
+	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
+	voters := slices.Sorted(slices.Values(c.waitForVoters()))
+	// Both lists have one store of each zone, in the same order.
+	spares := subtractNames(slices.Sorted(slices.Values(c.listGateways())), voters...)
+	var metadataLeader string
+	c.waitUntil(func() error {
+		status, err := tessalyv1.NewClusterServiceClient(c.operator.Connection()).GetClusterStatus(c.ctx, new(tessalyv1.GetClusterStatusRequest))
+		metadataLeader = status.GetMetadata().GetLeader()
+		return cmp.Or(err, expectTrue(slices.Contains(spares, metadataLeader), "metadata_leader=%q, expected one of %v", metadataLeader, spares))
+	})
+	// The metadata leader plans the move, so it must reach every store.
+	index := slices.Index(spares, metadataLeader)
+	leader, replaced, source, target := voters[index], voters[(index+1)%3], voters[(index+2)%3], spares[(index+2)%3]
+	c.pinLeader(ledgerAccount, leader)
+	require.NoError(t, c.CutBothWays(leader, target))
+	c.changeMembership("drain-node", source, "--detach")
+	// If a slow disk moves the leadership, target becomes a voter. The test then proves less but passes.
+	c.waitUntil(func() error {
+		replica := c.getReplica(leader, ledgerAccount)
+		members := slices.Concat(replica.GetLearners(), replica.GetVoters())
+		return expectTrue(slices.Contains(members, target), "members=%v, expected %s among them", members, target)
+	})
+
+	c.replaceDisks(replaced)
+	c.waitUntil(func() error {
+		replica := c.getReplica(replaced, ledgerAccount)
+		return expectTrue(slices.Contains(replica.GetVoters(), replaced), "voters=%v learners=%v, expected voter %s", replica.GetVoters(), replica.GetLearners(), replaced)
+	})
 }

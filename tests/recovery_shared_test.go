@@ -1,8 +1,10 @@
 package tests
 
 import (
+	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,14 +13,23 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
+// waitUntilAppliedAfter waits until the named store has applied an entry after index in account's shard.
+func (c *restoreCluster) waitUntilAppliedAfter(index uint64, name, account string) {
+	c.waitUntil(func() error {
+		actual := c.getReplica(name, account).GetAppliedIndex()
+		return expectTrue(actual > index, "applied_index=%d, expected more than %d", actual, index)
+	})
+}
+
+func subtractNames(names []string, excluded ...string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
 // loseWritesOfOneShard recovers the shard of ledgerAccount from a store that has missed write. The cluster has six stores.
 func (c *restoreCluster) loseWritesOfOneShard(write func()) recoveryOutput {
 	leader := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount)
 	lost, survivor := leader.GetVoters()[:2], leader.GetVoters()[2]
-	c.waitUntil(func() error {
-		actual := c.getReplica(survivor, ledgerAccount).GetAppliedIndex()
-		return expectTrue(actual > leader.GetCommitIndex(), "applied_index=%d, expected more than %d", actual, leader.GetCommitIndex())
-	})
+	c.waitUntilAppliedAfter(leader.GetCommitIndex(), survivor, ledgerAccount)
 	require.NoError(c.t, c.KillNodes(survivor))
 	write()
 	c.replaceDisks(lost...)
@@ -63,11 +74,65 @@ func TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation(t *testing.T
 	status := c.loseWritesOfOneShard(func() { c.commitWrite(client.RevokePrefix{Prefix: "payments/"}) })
 	c.waitUntilSafeToStopAZone()
 	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
-	others := slices.DeleteFunc(c.listGateways(), func(name string) bool { return slices.Contains(voters, name) })
+	others := subtractNames(c.listGateways(), voters...)
 	require.NoError(t, c.KillNodes(others...))
 	c.acceptLoss(status)
 	c.startNodes(others...)
 	c.waitUntil(func() error {
 		return expectTrue(!c.checkUntilAnswered(c.operator, subject.Token).Valid, "a revoked token is valid")
 	})
+}
+
+// The source shard merges the lost revocation under a temporary leader, while the target shard has no quorum.
+func TestFormerLeaderForwardsARevocationThatAnotherLeaderHasMerged(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
+	sourceAccount, targetAccount := ledgerAccount, ledgerAccount
+	for c.GetShard(targetAccount) == c.GetShard(sourceAccount) {
+		targetAccount += "x"
+	}
+	getVoters := func(account string) []string {
+		return slices.Sorted(slices.Values(c.getReplica(c.waitForLeader(account, c.listGateways()...), account).GetVoters()))
+	}
+	waitUntilRevoked := func(gateway, secret string) {
+		gatewayClient := c.openGatewayClient(gateway)
+		c.waitUntil(func() error {
+			result, err := gatewayClient.Check(c.ctx, secret)
+			return cmp.Or(err, expectTrue(result.Reason == reasonRevoked, "valid=%t reason=%s, expected %s", result.Valid, result.Reason, reasonRevoked))
+		})
+	}
+	sourceToken, targetToken := c.createAccountWithToken(sourceAccount).Token, c.createAccountWithToken(targetAccount).Token
+	for _, account := range []string{sourceAccount, targetAccount} {
+		leader := c.getReplica(c.waitForLeader(account, c.listGateways()...), account)
+		c.waitUntilAppliedAfter(leader.GetCommitIndex(), getVoters(account)[2], account)
+	}
+	holder := getVoters(sourceAccount)[0]
+	require.NoError(t, c.KillNodes("c1", "c2"))
+	c.commitWrite(client.RevokePrefix{Prefix: "payments/"})
+	require.NoError(t, c.KillNodes(holder))
+	c.replaceDisks(subtractNames([]string{"a1", "a2", "b1", "b2"}, holder)...)
+	c.startNodes("c1", "c2")
+	c.waitUntilLost(2, holder)
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	status := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+	sourceVoters := getVoters(sourceAccount)
+	formerLeader, temporaryLeader := sourceVoters[1], sourceVoters[2]
+	c.pinLeader(sourceAccount, formerLeader)
+	c.acceptLoss(status)
+	require.True(t, c.checkUntilAnswered(c.operator, targetToken).Valid)
+	// Forwarding runs once a second, and a pass without rows is not observable. If formerLeader misses it, the test proves less but passes.
+	time.Sleep(2 * time.Second)
+
+	stopped := subtractNames(getVoters(targetAccount), sourceVoters...)
+	require.Len(t, stopped, 2)
+	require.NoError(t, c.KillNodes(stopped...))
+	require.NoError(t, c.TransferLeader(c.ctx, c.GetShard(sourceAccount), temporaryLeader))
+	c.startNodes(holder)
+	waitUntilRevoked(temporaryLeader, sourceToken)
+	// The last request of the merge must not reach formerLeader, which would forward because of it.
+	c.waitUntil(func() error {
+		return checkLogMatches(c.getNode(holder).LogFile, "the shard has the revocations of an abandoned replica")
+	})
+	require.NoError(t, c.TransferLeader(c.ctx, c.GetShard(sourceAccount), formerLeader))
+	c.startNodes(stopped...)
+	waitUntilRevoked(formerLeader, targetToken)
 }

@@ -90,6 +90,8 @@ func TestLearnerOnAStoreThatIsLowOnSpaceDelaysNoOtherGroup(t *testing.T) {
 	require.Equal(t, 1, countLearnerGroups(led, view))
 	view.stores[102] = storeView{stable: true, lowOnSpace: true}
 	require.Zero(t, countLearnerGroups(led, view))
+	view.stores[102] = storeView{stable: true, diskStalled: true}
+	require.Zero(t, countLearnerGroups(led, view))
 }
 
 func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
