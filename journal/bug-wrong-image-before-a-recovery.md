@@ -19,3 +19,7 @@ reports no loss. An account that was deleted before the image, or created on the
 
 **Not fixable.** A record that the image lacks and a later state has was either omitted, or deleted and brought back by an unreported rollback. Without the evidence above, both leave the same bytes.
 The copy then discards the image, which is a reported gap, unless a record that was written after the image is gone. In that case it serves the image, which may be wrong. `TestWrongImageIsToldFromAnUnreportedRollback` is expected to fail.
+
+**Still open, although the archive has evidence.** A further independent model-run test created accounts after a wrong image, and deleted them after a lossless recovery. All copies then served the image, in 3 of 3 runs on processes;
+before the second fix they did not, in one run. The comparison takes a row that the later state lacks for a possibly lost write, even if an archived entry of the later epoch deleted it, which shows that the stores had it.
+Counting that deletion as evidence was not tried. The marked test has no such entry, so no test shows this case.
