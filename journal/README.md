@@ -40,6 +40,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The Go client forgot a write whose outcome was unknown](bug-client-forgets-an-unknown-write.md)
 - [The Go client kept a rotated admin token for a request ID](bug-client-keeps-rotated-admin-token.md)
 - [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
+- [A step of the host's clock emptied the interval that a recovery may lose](bug-clock-step-emptied-the-loss-interval.md)
 - [After a corrected clock step, valid tokens counted as expired](bug-clock-step-expires-valid-tokens.md)
 - [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
 - [A committed write was answered `PERMISSION_DENIED`](bug-committed-write-answered-as-denied.md)
@@ -63,7 +64,6 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An operator that the stores denied could open and cancel restores](bug-denied-operator-opens-restore.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
-- [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
@@ -110,6 +110,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
 - [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
+- [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
@@ -241,6 +242,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
+- [`verify` misjudged expiry after a step of the machine's clock](bug-verify-misjudged-expiry-after-a-clock-step.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
 - [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
 - [The comparison across a gap misjudged images](bug-wrong-image-before-a-recovery.md)

@@ -23,3 +23,20 @@ The same load with `--failover --fault kill-zone --duration 20s`, and with `--re
 | Check p99 during it, ms | 34, 19, 33 | 60, 12, 12 |
 
 Both tables have leases on. [Turning them off](bug-leases-depend-on-clocks.md) is the one large cost, and its entry has the runs.
+
+## All fixes
+
+The first three commands of [performance](../docs/performance.md#with-the-default-settings), with each commit's defaults, so e720ffc has no leases. Three alternating runs on the same kind of machine.
+No answer was wrong, no request failed and no restored record differed. The fleet and HTTP loads were not repeated.
+
+| | 3c33107 | e720ffc |
+|---|---|---|
+| Check p99, ms | 1.75, 1.79, 1.85 | 6.05, 6.24, 6.30 |
+| Write p99, ms | 12.5, 12.9, 13.1 | 15.8, 16.2, 21.3 |
+| Write p99.9, ms | 15.6, 16.5, 16.8 | 20.6, 21.3, 145 |
+| CPU per check, µs | 13.6, 13.5, 13.3 | 25.8, 26.5, 26.1 |
+| CPU per write, µs | 848, 817, 818 | 947, 946, 971 |
+| Check p99 in the 10 s after a zone is killed, ms | 2.96, 2.69, 2.67 | 8.13, 8.89, 8.96 |
+| Longest write, ms | 249, 250, 261 | 86, 87, 112 |
+| Restore, s | 13.5, 7.1, 8.8 | 8.4, 12.8, 6.8 |
+| Check p99 during it, ms | 12, 19, 7 | 27, 16, 121 |
