@@ -75,6 +75,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
+- [An expired token is valid after the clocks step forward](bug-expired-token-valid-after-a-clock-step.md)
 - [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
 - [A finished restore was open again after a recovery](bug-finished-restore-reopened.md)

@@ -22,4 +22,4 @@ The copy then discards the image, which is a reported gap, unless a record that 
 
 **Still open, although the archive has evidence.** A further independent model-run test created accounts after a wrong image, and deleted them after a lossless recovery. All copies then served the image, in 3 of 3 runs on processes;
 before the second fix they did not, in one run. The comparison takes a row that the later state lacks for a possibly lost write, even if an archived entry of the later epoch deleted it, which shows that the stores had it.
-Counting that deletion as evidence was not tried. The marked test has no such entry, so no test shows this case.
+Counting that deletion as evidence was not tried. `TestDeletionAfterALosslessRecoveryHidesNoWrongImage` is expected to fail: the comparison finds the wrong image before that deletion, and not after it.

@@ -9,8 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/topology"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -191,4 +194,32 @@ func TestTwoZonesThatDriftTogetherDoNotDecideTheTime(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) {
 		assert.WithinDuration(t, time.Now(), time.Unix(0, twoSlow.Latest), drift/2, "an expired token is valid")
 	})
+}
+
+// After a pause of the machines, each wall clock steps to the correct time, and no monotonic clock does.
+func TestExpiredTokenIsNotValidBetweenAForwardStepAndTheNextProbes(t *testing.T) {
+	const step = time.Hour
+	c := newMonitorCluster(t)
+	c.startStores(-step, zoneNames...)
+	c.exchangeProbes()
+	facts := &registry.TokenFacts{
+		Exists: true, CreatedSequence: 2, Expiry: token.Expiry(time.Now().Add(-step / 2).Unix()),
+		Account: registry.AccountFacts{Exists: true, CreatedSequence: 1},
+	}
+	checkToken := func() tessalyv1.CheckResult {
+		bounds := c.running["a"].GetMajority().Read()
+		result, _ := registry.DecideBetween(facts, bounds.Earliest, bounds.Latest)
+		return result
+	}
+	require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, checkToken(), "result before the step")
+
+	for _, monitor := range c.running {
+		monitor.options.Clock.SetOffset(0)
+	}
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.NotEqual(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, checkToken(), "result after step=%s, before the next probes", step)
+	})
+
+	c.exchangeProbes()
+	require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_INVALID, checkToken(), "result after the next probes")
 }

@@ -148,6 +148,37 @@ func TestWrongImageIsToldFromAnUnreportedRollback(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, wrongImageErr, history.ErrImageDiffers) })
 }
 
+// The later epoch's deletion shows that the stores had the only write after the image, so they did not return to before it.
+func TestDeletionAfterALosslessRecoveryHidesNoWrongImage(t *testing.T) {
+	f := newFixture(t, 1)
+	addEntry := func(mutation *logentry.Mutation) [][]byte {
+		return [][]byte{f.log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{mutation}})}
+	}
+	putRow := func(key []byte, row interface{ MarshalVT() ([]byte, error) }) [][]byte {
+		value, err := row.MarshalVT()
+		require.NoError(t, err)
+		return addEntry(&logentry.Mutation{Key: key, Value: value})
+	}
+	compareImageWithHead := func() error {
+		return f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence())
+	}
+	putRow(logentry.NameKey(logentry.KindAccount, "missing"), &logentry.AccountRow{Revision: 1})
+	require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce([]*logentry.Row{})}))
+	laterKey := logentry.NameKey(logentry.KindAccount, "later")
+	require.NoError(t, f.shard.Append(t.Context(), putRow(laterKey, &logentry.AccountRow{Revision: 2})))
+	putRow(logentry.SingletonKey(logentry.KindRecovery), &logentry.RecoveryRow{Epoch: 1, StartSequence: 3, MissingSince: f.log.GetHead().GetCommitTime()})
+	require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
+	f.skip(0)
+	require.ErrorIs(t, compareImageWithHead(), history.ErrImageDiffers, "comparison before the deletion")
+
+	require.NoError(t, f.shard.Append(t.Context(), addEntry(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: laterKey})))
+	err := compareImageWithHead()
+	if err != nil {
+		require.ErrorIs(t, err, history.ErrImageDiffers)
+	}
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, history.ErrImageDiffers) })
+}
+
 // compareImageThatLacksAnAccount compares an image with a later epoch that has the account, and whose recovery row reports no loss.
 // evidence names the sign of a rollback that the archive has.
 func compareImageThatLacksAnAccount(t *testing.T, evidence string) error {
