@@ -100,8 +100,8 @@ func (q *historyQuota) selectChargedPrincipal(principal string, tokenGroup uint6
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	group := q.groupsByToken[principal]
-	if q.principals[group] == nil {
+	group, hasGroup := q.groupsByToken[principal]
+	if !hasGroup || q.principals[group] == nil {
 		if q.groupsByToken == nil {
 			q.groupsByToken = make(map[string]string)
 		}

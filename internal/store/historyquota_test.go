@@ -218,3 +218,14 @@ func TestChangeOfAnAccountsScopesGivesItsTokensNoNewAllowance(t *testing.T) {
 	vault.advanceOneStep()
 	require.Empty(t, vault.quota.groupsByToken)
 }
+
+// A shard's own entries have an empty principal.
+func TestEntryWithoutAPrincipalDoesNotJoinTheQuotasOfTokens(t *testing.T) {
+	var quota historyQuota
+	quota.updateState(time.Second, historyState{replicaCount: 1, backlogLimitBytes: 32 << 20})
+	quota.recordEntries([]*logentry.Entry{{Sequence: 1}})
+	quota.addBytes(quota.selectChargedPrincipal("token:flood", 1), 20<<20)
+
+	require.True(t, quota.getShortage(quota.selectChargedPrincipal("token:flood", 1)).IsFillingBacklog)
+	require.Zero(t, quota.getShortage(quota.selectChargedPrincipal("token:other", 2)))
+}
