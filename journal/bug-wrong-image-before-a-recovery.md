@@ -20,6 +20,18 @@ reports no loss. An account that was deleted before the image, or created on the
 **Not fixable.** A record that the image lacks and a later state has was either omitted, or deleted and brought back by an unreported rollback. Without the evidence above, both leave the same bytes.
 The copy then discards the image, which is a reported gap, unless a record that was written after the image is gone. In that case it serves the image, which may be wrong. `TestWrongImageIsToldFromAnUnreportedRollback` is expected to fail.
 
-**Still open, although the archive has evidence.** A further independent model-run test created accounts after a wrong image, and deleted them after a lossless recovery. All copies then served the image, in 3 of 3 runs on processes;
-before the second fix they did not, in one run. The comparison takes a row that the later state lacks for a possibly lost write, even if an archived entry of the later epoch deleted it, which shows that the stores had it.
-Counting that deletion as evidence was not tried. `TestDeletionAfterALosslessRecoveryHidesNoWrongImage` is expected to fail: the comparison finds the wrong image before that deletion, and not after it.
+## A later deletion hid a wrong image
+
+**Found by** a further independent model-run test. It created accounts after a wrong image, and deleted them after a lossless recovery. All copies then served the image, in 3 of 3 runs on processes.
+
+**Cause.** Only the newest state was searched for a write after the image, and a row that it lacks counts as a possibly lost write.
+
+**Fix.** A differing row also counts if the first image of a later extent has both that row and a row exactly as an entry after the wrong image wrote it. One image must have both, because any gap can hide a rollback.
+
+**Rejected design.** The archived deletion alone is no evidence. It names only the key, and stores that returned to a backup may have created that account again.
+So a record that is deleted before the vault takes the epoch's image still belongs to the case above that is not fixable.
+
+**Test.** `TestDeletionAfterALosslessRecoveryHidesNoWrongImage`, which includes three rollbacks that must keep a right image. On processes, a build of 67ce6ce was patched to omit an account from an image.
+After the upgrade, a restore deleted that account without the fix. With it all three copies discarded the image, and they kept a right one. Each case ran once.
+
+**Cost.** If a difference lacks other evidence, up to one more scan of the shard's index for each later extent.

@@ -148,35 +148,53 @@ func TestWrongImageIsToldFromAnUnreportedRollback(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, wrongImageErr, history.ErrImageDiffers) })
 }
 
-// The later epoch's deletion shows that the stores had the only write after the image, so they did not return to before it.
+// The image lacks the account "missing", and an entry after it creates "later". A recovery row that reports no loss precedes each
+// epoch's image, and an archived entry deletes "later" after it.
 func TestDeletionAfterALosslessRecoveryHidesNoWrongImage(t *testing.T) {
-	f := newFixture(t, 1)
-	addEntry := func(mutation *logentry.Mutation) [][]byte {
-		return [][]byte{f.log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{mutation}})}
-	}
-	putRow := func(key []byte, row interface{ MarshalVT() ([]byte, error) }) [][]byte {
+	encodeRow := func(key []byte, row interface{ MarshalVT() ([]byte, error) }) *logentry.Mutation {
 		value, err := row.MarshalVT()
 		require.NoError(t, err)
-		return addEntry(&logentry.Mutation{Key: key, Value: value})
+		return &logentry.Mutation{Key: key, Value: value}
 	}
-	compareImageWithHead := func() error {
-		return f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence())
+	missing := encodeRow(logentry.NameKey(logentry.KindAccount, "missing"), &logentry.AccountRow{Uid: 1, Revision: 1})
+	later := encodeRow(logentry.NameKey(logentry.KindAccount, "later"), &logentry.AccountRow{Uid: 2, Revision: 3})
+	deleteMissing := &logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: missing.GetKey()}
+	deleteLater := &logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: later.GetKey()}
+	for name, scenario := range map[string]struct {
+		// gaps has the unarchived changes before each epoch's image.
+		gaps     [][]*logentry.Mutation
+		expected error
+	}{
+		"one recovery":                   {[][]*logentry.Mutation{{missing}}, history.ErrImageDiffers},
+		"two recoveries":                 {[][]*logentry.Mutation{{missing}, nil}, history.ErrImageDiffers},
+		"rollback in the second gap":     {[][]*logentry.Mutation{nil, {missing}}, nil},
+		"recreated at the same sequence": {[][]*logentry.Mutation{{missing, encodeRow(later.GetKey(), &logentry.AccountRow{Uid: 3, Revision: 3})}}, nil},
+		"recreated at a later sequence":  {[][]*logentry.Mutation{{missing, encodeRow(later.GetKey(), &logentry.AccountRow{Uid: 3, Revision: 4})}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			addEntry := func(mutations ...*logentry.Mutation) [][]byte {
+				return [][]byte{f.log.Add(&logentry.Entry{Mutations: mutations})}
+			}
+			addEntry(missing)
+			if scenario.expected == nil {
+				addEntry(deleteMissing)
+			} else {
+				addEntry()
+			}
+			require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce([]*logentry.Row{})}))
+			require.NoError(t, f.shard.Append(t.Context(), addEntry(later)))
+			for index, mutations := range scenario.gaps {
+				head := f.log.GetHead()
+				recovery := &logentry.RecoveryRow{Epoch: uint64(index + 1), StartSequence: head.GetSequence() + 1, MissingSince: head.GetCommitTime()}
+				addEntry(append(mutations, encodeRow(logentry.SingletonKey(logentry.KindRecovery), recovery))...)
+				require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
+				f.skip(0)
+				require.NoError(t, f.shard.Append(t.Context(), addEntry(deleteLater)))
+			}
+			require.ErrorIs(t, f.shard.CompareBaseRevisions(t.Context(), f.shard.ListUncheckedBases()[0], f.log.GetHead().GetSequence()), scenario.expected)
+		})
 	}
-	putRow(logentry.NameKey(logentry.KindAccount, "missing"), &logentry.AccountRow{Revision: 1})
-	require.NoError(t, f.shard.AddHeadImage(t.Context(), history.ImageContent{Position: f.log.GetHead(), Rows: yieldOnce([]*logentry.Row{})}))
-	laterKey := logentry.NameKey(logentry.KindAccount, "later")
-	require.NoError(t, f.shard.Append(t.Context(), putRow(laterKey, &logentry.AccountRow{Revision: 2})))
-	putRow(logentry.SingletonKey(logentry.KindRecovery), &logentry.RecoveryRow{Epoch: 1, StartSequence: 3, MissingSince: f.log.GetHead().GetCommitTime()})
-	require.NoError(t, f.shard.OpenEpoch(t.Context(), "operator"))
-	f.skip(0)
-	require.ErrorIs(t, compareImageWithHead(), history.ErrImageDiffers, "comparison before the deletion")
-
-	require.NoError(t, f.shard.Append(t.Context(), addEntry(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: laterKey})))
-	err := compareImageWithHead()
-	if err != nil {
-		require.ErrorIs(t, err, history.ErrImageDiffers)
-	}
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, history.ErrImageDiffers) })
 }
 
 // compareImageThatLacksAnAccount compares an image with a later epoch that has the account, and whose recovery row reports no loss.

@@ -16,7 +16,7 @@ import (
 //
 // That state may continue from one before base, and an earlier release's recovery row need not show it. So no difference counts
 // if a row proves such a rollback. Across epochs one counts only if that state has a row exactly as an entry after base wrote
-// it, or if it may have all of those writes and no recovery reports the loss of base.
+// it, if it may have all of those writes and no recovery reports the loss of base, or if isInContinuingImage holds for the difference.
 func (r *Reader) CompareBaseRevisions(ctx context.Context, base UncheckedBase, laterSequence uint64) error {
 	recovery, err := r.ReadRecovery(ctx, laterSequence)
 	if err != nil {
@@ -26,21 +26,53 @@ func (r *Reader) CompareBaseRevisions(ctx context.Context, base UncheckedBase, l
 	if err != nil {
 		return err
 	}
-	evidence := revisionEvidence{base: base}
-	start, end := r.encodeNameBounds(tableAccountVersions, NameRange{})
-	err = r.scanRows(ctx, start, end, []uint64{laterSequence}, func(c *cursor, snapshots []snapshot) error { return evidence.addRow(c, snapshots[0]) })
+	evidence, err := r.collectRevisionEvidence(ctx, base, laterSequence)
 	isSameEpoch := max(recovery.GetStartSequence(), r.GetEpochStart()) <= base.GetSequence()
-	continuesBase := !evidence.isRolledBack && (isSameEpoch || evidence.hasLaterWrite || isKept && !evidence.mayLackLaterWrite)
-	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && continuesBase && evidence.differingKey != nil {
-		return fmt.Errorf("%w: key=%x sequence=%d", ErrImageDiffers, evidence.differingKey, laterSequence)
+	continuesBase := isSameEpoch || evidence.hasLaterWrite || isKept && !evidence.mayLackLaterWrite
+	isWrong := evidence.differing != nil && !evidence.isRolledBack
+	if err == nil && isWrong && !continuesBase {
+		isWrong, err = r.isInContinuingImage(ctx, base, evidence.differing)
+	}
+	if err = cmp.Or(err, r.checkBaseReaches(base, base.LastSequence)); err == nil && isWrong {
+		return fmt.Errorf("%w: key=%x sequence=%d", ErrImageDiffers, evidence.differing.Key, laterSequence)
 	}
 	return err
 }
 
+// isInContinuingImage reports whether the first image of an extent after base has both version and a row exactly as an entry
+// after base wrote it. One image must have both, because any gap can hide a rollback. That image may be unchecked.
+func (r *Reader) isInContinuingImage(ctx context.Context, base UncheckedBase, version *Version) (bool, error) {
+	for _, interval := range r.ListIntervals() {
+		if interval.FirstSequence <= base.LastSequence {
+			continue
+		}
+		inImage, _, err := r.GetVersion(ctx, version.Key, interval.FirstSequence)
+		if err != nil {
+			return false, err
+		} else if inImage == nil || !version.hasValueOf(inImage) {
+			continue
+		}
+		if evidence, err := r.collectRevisionEvidence(ctx, base, interval.FirstSequence); err != nil {
+			return false, err
+		} else if evidence.hasLaterWrite && !evidence.isRolledBack {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r *Reader) collectRevisionEvidence(ctx context.Context, base UncheckedBase, laterSequence uint64) (revisionEvidence, error) {
+	evidence := revisionEvidence{base: base}
+	start, end := r.encodeNameBounds(tableAccountVersions, NameRange{})
+	err := r.scanRows(ctx, start, end, []uint64{laterSequence}, func(c *cursor, snapshots []snapshot) error { return evidence.addRow(c, snapshots[0]) })
+	return evidence, err
+}
+
 // revisionEvidence is what the rows of a later state show about base.
 type revisionEvidence struct {
-	base         UncheckedBase
-	differingKey []byte
+	base UncheckedBase
+	// differing is a value that base lacks although its revision is not above base's sequence, or nil.
+	differing *Version
 	// hasLaterWrite and mayLackLaterWrite concern the entries of base's extent.
 	hasLaterWrite, mayLackLaterWrite bool
 	// isRolledBack is set if the state lacks a write from before base, or has used one of base's sequences again.
@@ -68,7 +100,7 @@ func (e *revisionEvidence) addRow(c *cursor, later snapshot) error {
 		e.hasLaterWrite = e.hasLaterWrite || isIdentical
 	} else if !isIdentical {
 		actualRevision, _ := decodeRevision(actual)
-		e.differingKey = expected.Key
+		e.differing = expected
 		e.isRolledBack = e.isRolledBack || max(actualRevision, c.advanceToWrite()) > revision || writeTime > e.base.Image.GetPosition().GetCommitTime()
 	}
 	return err
