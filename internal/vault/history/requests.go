@@ -28,6 +28,15 @@ func (l lostRequestRows) addEntry(commitTime int64) {
 	l[string(key)] = value
 }
 
+// addInterval takes commit times that are at most registry.RequestRetention apart, and so span at most two time buckets.
+func (l lostRequestRows) addInterval(startTime, endTime int64) {
+	l.addEntry(startTime)
+	l.addEntry(endTime)
+}
+
+// entryRange holds the entries with the sequences in (after, last].
+type entryRange struct{ after, last uint64 }
+
 type requestRow struct {
 	key, value []byte
 	commitTime int64
@@ -37,15 +46,15 @@ func (r requestRow) getSize() int { return len(r.key) + len(r.value) + requestRo
 
 // scanRecentRequests yields, in key order, the request rows that the entries through sequence have written within
 // registry.RequestRetention of the last one, since no ID expires during an outage. The index has none, so it reads those
-// entries. It reads only the extent of sequence, because an earlier one can end in writes that a recovery lost, whose
-// repeat must take effect. The rows of registry.BuildLostRequestsRow stand for those that are unreadable, over the limit,
-// or from before the end of a permanent gap within one epoch.
+// entries. The rows of registry.BuildLostRequestsRow stand for those that are unreadable, over the limit, or not archived.
 func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader, emit func(*Version) error) error {
 	rows, err := r.readRecentRequests(ctx, sequence, fallbacks)
 	if err != nil {
 		return fmt.Errorf("read recent request IDs: %w", err)
 	}
-	slices.SortFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
+	// A repeat that decides further operations of a batch rewrites its row, so the newest version must come first.
+	slices.Reverse(rows)
+	slices.SortStableFunc(rows, func(left, right requestRow) int { return bytes.Compare(left.key, right.key) })
 	for _, row := range slices.CompactFunc(rows, func(left, right requestRow) bool { return bytes.Equal(left.key, right.key) }) {
 		if err := emit(&Version{Key: row.key, Value: row.value, Size: len(row.value)}); err != nil {
 			return err
@@ -54,8 +63,9 @@ func (r *Reader) scanRecentRequests(ctx context.Context, sequence uint64, fallba
 	return nil
 }
 
-// readRecentRequests returns the rows in commit order, followed by those that stand for lost ones.
-func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader) ([]requestRow, error) {
+// listRecentRanges returns, oldest first, the entries that have led to sequence within registry.RequestRetention, and adds to lost
+// those that precede a gap. It omits the writes that a recovery has lost, whose repeat must take effect.
+func (r *Reader) listRecentRanges(ctx context.Context, sequence uint64, lost lostRequestRows) (ranges []entryRange, err error) {
 	extent := findExtent(r.GetState(), sequence)
 	if extent == nil {
 		return nil, nil
@@ -66,28 +76,71 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 	}
 	// Commit times are ahead of the present after a forward step of the stores' clocks, which expires no ID either.
 	startTime := min(lastCommitTime, r.options.Clock.Now().UnixNano()) - int64(registry.RequestRetention)
-	after, err := r.searchTime(extent.GetAfter().GetSequence(), sequence, startTime)
+	for last := sequence; ; {
+		start := extent.GetAfter()
+		after, err := r.searchTime(start.GetSequence(), last, startTime)
+		if err != nil {
+			return nil, err
+		}
+		if ranges = slices.Insert(ranges, 0, entryRange{after, last}); start.GetSequence() == 0 || start.GetCommitTime() <= startTime {
+			return ranges, nil
+		}
+		source, err := r.findEpochSource(ctx, sequence, start.GetSequence())
+		if source == nil {
+			lost.addInterval(startTime, start.GetCommitTime())
+			return ranges, err
+		}
+		// The outage before the epoch has expired no ID.
+		startTime -= start.GetCommitTime() - source.GetCommitTime()
+		last, extent = source.GetSequence(), findExtent(r.GetState(), source.GetSequence())
+		archived, err := r.ReadPosition(ctx, last)
+		if err != nil && !isDamage(err) && !errors.Is(err, ErrNotCovered) {
+			return nil, err
+		}
+		if extent == nil || err != nil || checkSamePosition(source, archived) != nil {
+			lost.addInterval(startTime, source.GetCommitTime())
+			return ranges, nil //nolint:nilerr // The state itself is intact.
+		}
+	}
+}
+
+// findEpochSource returns the position that the epoch at startSequence continues from, according to the state at sequence.
+// It returns nil if no epoch starts there, or if an earlier release has started it.
+func (r *Reader) findEpochSource(ctx context.Context, sequence, startSequence uint64) (*logentry.Position, error) {
+	row, err := r.ReadRecovery(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	for _, recovery := range registry.ListRecoveries(row) {
+		if source := recovery.GetSourceEnd().GetPosition(); recovery.GetStartSequence() == startSequence && source.GetSequence() < startSequence {
+			return source, nil
+		}
+	}
+	return nil, nil
+}
+
+// readRecentRequests returns the rows in commit order, followed by those that stand for lost ones.
+func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallbacks []EntryReader) ([]requestRow, error) {
+	lost := lostRequestRows{}
+	ranges, err := r.listRecentRanges(ctx, sequence, lost)
 	if err != nil {
 		return nil, err
 	}
 	var rows []requestRow
-	lost := lostRequestRows{}
-	if slices.ContainsFunc(r.ListGaps(), func(gap Gap) bool {
-		return gap.Permanent && !gap.EpochBoundary && gap.Last.GetSequence() == after && gap.Last.GetCommitTime() > startTime
-	}) {
-		// The retention spans at most two time buckets.
-		lost.addEntry(startTime)
-		lost.addEntry(extent.GetAfter().GetCommitTime())
-	}
-	for byteCount := 0; after < sequence; {
-		entries, err := r.ReadEntries(ctx, after+1)
+	for byteCount := 0; len(ranges) > 0; {
+		unread := &ranges[0]
+		if unread.after >= unread.last {
+			ranges = ranges[1:]
+			continue
+		}
+		entries, err := r.ReadEntries(ctx, unread.after+1)
 		if isDamage(err) || errors.Is(err, ErrNotCovered) {
-			entries, err = r.replaceLostEntries(ctx, after+1, fallbacks, lost)
+			entries, err = r.replaceLostEntries(ctx, unread.after+1, fallbacks, lost)
 		}
 		if err != nil {
 			return nil, err
 		}
-		entries = entries[:min(uint64(len(entries)), sequence-after)]
+		entries = entries[:min(uint64(len(entries)), unread.last-unread.after)]
 		for _, encoded := range entries {
 			if encoded == nil {
 				continue
@@ -103,7 +156,7 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 				}
 			}
 		}
-		for after += uint64(len(entries)); byteCount > maxRecentRequestBytes; rows = rows[1:] {
+		for unread.after += uint64(len(entries)); byteCount > maxRecentRequestBytes; rows = rows[1:] {
 			lost.addEntry(rows[0].commitTime)
 			byteCount, rows[0] = byteCount-rows[0].getSize(), requestRow{}
 		}
