@@ -15,7 +15,8 @@ Commit times had the same fault. While they are ahead of the clocks they advance
 Such an epoch now starts a second later (`TestEpochStartsAfterLostEntriesThatWereAheadOfTheClocks`).
 
 **Still open:** an unknown epoch whose clocks were ahead is above the new one. Its copy merges, but cannot follow the cluster (`TestCopyWithAnAbandonedEpochAheadOfTheClocksArchivesAgain`, expected to fail).
-No fix was built. A copy's extents, index and restores all order by sequence and time, so following needs a second history for one shard, or the removal of the first, which retention forbids. Starting the cluster above that copy would leave commit times ahead
+An attempt let an opened epoch start below the copy's head. The copy archived the new epoch up to its image as backfill, but its head stayed in the abandoned epoch, so it followed no later entry and `epoch_pending` remained.
+A copy's extents, index and restores all order by sequence and time, so following needs a second history for one shard, or the removal of the first, which retention forbids. Starting the cluster above that copy would leave commit times ahead
 for as long. Refusing such an epoch at the approval would let one slow vault clock block a rebuild. Bounding its first sequence by the vault's clock would let that one clock bring back
 the original bug, whereas this case needs wrong clocks in two zones and a second rebuild without the copy.
 
