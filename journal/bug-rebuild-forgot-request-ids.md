@@ -24,11 +24,36 @@ A field of the recovery row would be more direct, but that row is written before
 The first version spared every revocation. An independent model-run test repeated revocations by account name and by prefix after such a rebuild: each committed again and permanently revoked tokens issued since, in 2 of 2 runs.
 Only the revocation of one token is idempotent, so the others are now refused too (`TestRevocationByNameOrPrefixWhoseRowARebuildHasLostTakesEffectOnce`).
 
-**Not covered.** The IDs from before an earlier recovery within those 16 minutes, and from before a gap that is not permanent yet (`TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, expected to fail). Marking the first would make every repeated recovery refuse callers' own IDs; that was not tried.
-Nor is anything refused while commit times are over 16 minutes ahead of the clocks, because they stand still and the refusals would not end (`TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks`, expected to fail).
-
 **Tests.** `TestRequestWhoseRowARebuildHasLostTakesEffectOnce` for the leader, and `TestRequestIDsOfASegmentThatNoCopyCanReadAreReportedAsLost`,
 `TestRequestIDsOfARecentPermanentGapAreReportedAsLost` and `TestRequestIDsOverTheMemoryLimitAreReportedAsLost` for the vault. On processes, with one segment removed from every running copy, a repeated enable
 succeeded in 2 of 2 runs without the refusal, and was refused in 3 of 3 with it. That run is not among the tests, because it races with the vault's detection of the damage.
 
 **Cost.** Each write with a request ID reads the recovery row. After such a rebuild, a caller that chooses its own IDs can only revoke single tokens on that shard for 16 minutes; any other revocation must omit the ID.
+
+## IDs from before an earlier recovery, or any other gap
+
+**How it showed.** After two rebuilds, a repeated enable from before the first took effect again.
+
+**Cause.** The vault read only the last run of entries, and sent a marker only for a permanent gap within one epoch.
+
+**Fix.** At the start of an epoch it continues from the position that the recovery kept, if it has that position with the same hash. The outage does not count toward the 16 minutes, and the lost writes are left out, so their repeats take effect.
+Any other start of a run gets the marker. Marking every epoch would have made each repeated recovery refuse callers' own IDs.
+
+**Tests.** `TestRequestIDOutlastsTwoRebuilds`, on processes, `TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, `TestRequestIDsOfEarlierEpochsAreKeptUnlessTheirWritesAreLost` and `TestRequestIDsOfAnUnarchivedEpochSourceAreReportedAsLost`. All failed before.
+
+**Cost.** The refusals also follow a rebuild from a copy that lacks any entry of its last 16 minutes.
+
+## An older version of a request's row
+
+A model found this while reading that code. A repeat that decides a batch's refused operations rewrites its row, and an unstable sort let the rebuild keep either version. With the older one, those operations could run again.
+It now keeps the newest (`TestRebuildGetsTheNewestVersionOfARequestRow`, which failed before).
+
+## Commit times ahead of the clocks
+
+**Cause.** Nothing was refused while commit times were over 16 minutes ahead, because they stand still and the refusals would not have ended.
+
+**Fix.** The leader refuses then too, and spares the generated IDs from after the start of its term. Once it has led for 16 minutes by its monotonic clock, its sweep deletes the markers. No format changes.
+
+**Tests.** `TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks`, `TestLostRequestRefusalsEndWhileCommitTimesAreAheadOfTheClocks`. On processes, with commit times an hour ahead, a repeated enable succeeded without the fix and was refused with it, in one run each.
+
+**Cost.** A change of leader within those 16 minutes starts them again. With a lead under 16 minutes, an ID from before the clocks' step can look new, so new IDs are refused too, as before, until the clocks pass the recovery's start or the markers are deleted.

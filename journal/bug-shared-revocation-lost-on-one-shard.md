@@ -11,7 +11,7 @@ may have the shard's own part or continued after a rollback; it then covers the 
 
 **Tests.** `TestRecoveredShardTakesRevocationsFromTheOtherShards`, on processes, fails without the fix. `TestPrefixRevocationOfAnotherShardSparesItsReplacements`.
 
-**Cost.** An acceptance scans every store's prefix revocations and tombstones. Such a revocation that was `UNAVAILABLE` because the shard was down takes effect then. Rows of earlier releases have no commit time, and are not sent.
+**Cost.** An acceptance scans every store's prefix revocations and tombstones. Such a revocation that was `UNAVAILABLE` because the shard was down takes effect then.
 
 ## Revocations that the first fix missed
 
@@ -43,8 +43,23 @@ the recovery row now has (`TestSharedLossIntervalEndsAtTheAcceptance`). Without 
 
 **The new bound revoked deleted replacements** of a revocation whose shards had committed over 5 s apart. It now passes the last earlier token only if the shard cannot have its own part (`TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement`).
 
-**Open.** So a restore can recreate a token that was issued between two revocations of one prefix within 16 minutes, and then deleted, if the second was interrupted or rolled back, and only other shards have it.
-The shard's rows are the same in both cases, since a deleted token keeps no time (`TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken`, expected to fail).
+**That spared a deleted token from between two revocations** of one prefix within 16 minutes, if only other shards had the second. The shard's rows were the same in both cases, since a deleted token keeps no time.
+A prefix's row now has hashes of its last 16 requests, so a shard knows whether it has committed the other's. A list is needed because concurrent revocations commit in any order. It costs 8 bytes for each request, and earlier releases ignore the field.
+`TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken` covers it. On processes, the restored token was valid without the fix and revoked with it, in one run each.
+
+A creation time in each token's marker was considered instead. Every new leader would then scan all markers, after any recovery that followed a prefix revocation.
+
+**Open** if an earlier release wrote or sends either row, which then has no hashes (`TestSecondPrefixRevocationOfAnEarlierReleaseCoversADeletedToken`, expected to fail). Only the other shard's last request is compared, so the same holds if a late repeat of the first revocation followed the second there.
+
+## A row without a commit time
+
+A release before 31139cc recorded no commit time in a prefix's row, so that was never sent. Those releases wrote no wildcards.
+
+**Fix.** The store takes the time from the entry at the row's sequence, in its Raft log or saved entries, if that entry wrote the row (`TestPrefixRevocationOfAnotherShardIsMergedWithoutACommitTime`, `TestEntryFinderReadsTheLogOfAnEarlierProcess`).
+On processes, with a revocation that 3c33107 wrote, the token was valid after the acceptance without the fix and revoked with it, in one run each. A scan reads the log for each such row.
+
+**Open** once every store has truncated the entry, which takes the vault's acknowledgement and `raft.retained_log_size` of later writes (`TestPrefixRevocationWithoutACommitTimeIsMergedAfterLogTruncation`, expected to fail).
+Sending the row anyway would let a revocation that was interrupted months ago revoke every token issued since. The vault has the time, but asking it needs a new call, which was not built.
 
 ## A wildcard that survived alone
 

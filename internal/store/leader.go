@@ -49,6 +49,8 @@ type leader struct {
 	term      uint64
 	// inheritedSequence precedes the term's first entry.
 	inheritedSequence uint64
+	// startTime is the monotonic time at which the term began.
+	startTime time.Duration
 	// ctx ends with the term.
 	ctx context.Context
 	// releasedSequence is the end of the latest released proposal of this term.
@@ -107,7 +109,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 		overlay:    overlay.Overlay{CacheRowCount: cachedRowCount / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
 		position:   r.applier.applied.get().GetPosition(),
 	}
-	l.inheritedSequence = l.position.GetSequence()
+	l.inheritedSequence, l.startTime = l.position.GetSequence(), l.options.Clock.Monotonic()
 	l.publisher = r.store.hub.NewPublisher(follow.Term{
 		Shard:            r.shard,
 		Claim:            multiraft.Claim{Group: GetGroup(r.shard), Term: term},
@@ -289,7 +291,7 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	}
 	// A smaller lead comes from the commit times of other shards.
 	if lead := time.Duration(environment.CommitTime - now.Latest); lead > 2*clock.MaxSkew {
-		environment.CommitTimeLead = lead
+		environment.CommitTimeLead, environment.LeadershipDuration = lead, l.options.Clock.Monotonic()-l.startTime
 	} else {
 		environment.ClockUncertainty = max(-lead, 0)
 	}

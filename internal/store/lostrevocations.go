@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
@@ -100,12 +102,36 @@ func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*lo
 	return tombstones, err
 }
 
+// newEntryFinder reads the log of the shard's replica, and its saved entries.
+func (s *Store) newEntryFinder(shard uint32) registry.EntryFinder {
+	return func(sequence uint64) (*logentry.Entry, error) {
+		cursor := logCursor{replica: s.getReplica(shard), sequence: sequence}
+		if cursor.replica == nil {
+			return nil, nil
+		}
+		// Most such entries are truncated, which this shows without a search of the log.
+		var entries [][]byte
+		start, err := cursor.replica.findRunStart(sequence)
+		if err == nil && start <= sequence {
+			entries, err = cursor.readNextOrSaved()
+		}
+		if len(entries) > 0 {
+			return logentry.Decode(entries[0])
+		} else if errors.Is(err, errTruncated) || errors.Is(err, multiraft.ErrStopped) {
+			return nil, nil
+		}
+		return nil, err
+	}
+}
+
 // ScanCommittedSharedRevocations is registry.ScanSharedRevocations on the shard's leader.
 func (s *Store) ScanCommittedSharedRevocations(ctx context.Context, shard uint32, afterTime int64, visit func(*logentry.Row) error) error {
 	if err := s.waitForCommittedEntries(ctx, shard); err != nil {
 		return err
 	}
-	return s.readView(shard, func(view *statedb.View) error { return registry.ScanSharedRevocations(view, afterTime, visit) })
+	return s.readView(shard, func(view *statedb.View) error {
+		return registry.ScanSharedRevocations(view, s.newEntryFinder(shard), afterTime, visit)
+	})
 }
 
 // ScanSharedRevocations is registry.ScanSharedRevocations for every shard. An applied row has committed, so the replica need not be able to serve.
@@ -120,7 +146,7 @@ func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visi
 	for shard := range s.options.Topology.Get().GetShardCount() {
 		view, err := s.db.NewView(shard)
 		if err == nil {
-			err = registry.ScanSharedRevocations(view, afterTime, visit)
+			err = registry.ScanSharedRevocations(view, s.newEntryFinder(shard), afterTime, visit)
 			view.Close()
 		}
 		if err != nil {

@@ -799,7 +799,10 @@ type RevocationRow struct {
 	// A recovery had lost this revocation of a token ID, and with it the result of its request.
 	Reapplied bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	// The XXH64 of the name of the principal that last revoked a wildcard ID.
-	RevokerHash   uint64 `protobuf:"fixed64,11,opt,name=revoker_hash,json=revokerHash,proto3" json:"revoker_hash,omitempty"`
+	RevokerHash uint64 `protobuf:"fixed64,11,opt,name=revoker_hash,json=revokerHash,proto3" json:"revoker_hash,omitempty"`
+	// Hashes of the principal and ID of the latest requests that revoked a prefix, oldest first. A request has the same hash on
+	// every shard. Empty if an earlier release wrote the row.
+	RequestHashes []uint64 `protobuf:"fixed64,12,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +870,13 @@ func (x *RevocationRow) GetRevokerHash() uint64 {
 		return x.RevokerHash
 	}
 	return 0
+}
+
+func (x *RevocationRow) GetRequestHashes() []uint64 {
+	if x != nil {
+		return x.RequestHashes
+	}
+	return nil
 }
 
 // WatermarkRow makes every token that expires at or before expiry invalid, whatever any clock says.
@@ -1904,7 +1914,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
 	"accountUid\x12H\n" +
 	" unauthorized_revocation_sequence\x18\n" +
-	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\xb8\x01\n" +
+	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\xdf\x01\n" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10revoker_prefixes\x18\n" +
@@ -1912,7 +1922,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcommit_time\x18\x04 \x01(\x10R\n" +
 	"commitTime\x12\x1c\n" +
 	"\treapplied\x18\x05 \x01(\bR\treapplied\x12!\n" +
-	"\frevoker_hash\x18\v \x01(\x06R\vrevokerHash\"&\n" +
+	"\frevoker_hash\x18\v \x01(\x06R\vrevokerHash\x12%\n" +
+	"\x0erequest_hashes\x18\f \x03(\x06R\rrequestHashes\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xdc\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +

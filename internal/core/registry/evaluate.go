@@ -23,6 +23,8 @@ type Environment struct {
 	ClockUncertainty time.Duration
 	// MaxClockLead is how far the time that commits follow is ahead of the earliest that the clocks allow.
 	MaxClockLead time.Duration
+	// LeadershipDuration is the monotonic time since the leader's term began. It is zero if CommitTimeLead is.
+	LeadershipDuration time.Duration
 	// Random returns unpredictable bits for account UIDs.
 	Random func() uint64
 	Limits Limits
@@ -61,7 +63,8 @@ type evaluator struct {
 	transaction
 	Environment
 	access Access
-	// tokenGenerationTime is that of the request.
+	// requestID and tokenGenerationTime are those of the request.
+	requestID           string
 	tokenGenerationTime int64
 	// recovery is nil until loadRecovery has read it.
 	recovery *logentry.RecoveryRow
@@ -105,7 +108,7 @@ type effect struct {
 func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest, laterParts ...*nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
 	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
-	e.tokenGenerationTime = request.GetTokenGenerationTime()
+	e.requestID, e.tokenGenerationTime = request.GetRequestId(), request.GetTokenGenerationTime()
 	e.reserveMutations(len(request.GetOperations()))
 	var outcome Outcome
 	// A principal that can write nothing is refused the same way each time, and gets no request row.

@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // generateRequestID is requestid.Generate for the fixture's clock.
@@ -123,6 +121,38 @@ func TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks(t *testin
 		return outcome
 	}
 	require.Empty(t, evaluateRepeat(registry.RequestRetention).Operations)
-	repeat := evaluateRepeat(registry.RequestRetention + time.Second)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, repeat.Operations, "the deleted account was created again") })
+	require.Empty(t, evaluateRepeat(registry.RequestRetention+time.Second).Operations, "the deleted account was created again")
+}
+
+func TestLostRequestRefusalsEndWhileCommitTimesAreAheadOfTheClocks(t *testing.T) {
+	const unavailable = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+	// The caller's clock has stepped back by a day.
+	f, caller := newFixture(t), newFixture(t)
+	f.advanceTime(24 * time.Hour)
+	beforeStep, beforeTerm := f.generateRequestID(), caller.generateRequestID()
+	f.rebuildWithoutRequestRows(f.submit(admin, beforeStep, createAccount("a")))
+	termStartTime := caller.Now
+	getEnvironment := func() registry.Environment {
+		environment := f.GetEnvironment()
+		environment.CommitTimeLead, environment.LeadershipDuration = f.Now.Sub(caller.Now), caller.Now.Sub(termStartTime)
+		return environment
+	}
+	requireReasonAfterSweep := func(requestID string, expected tessalyv1.ErrorReason) {
+		t.Helper()
+		outcome, _, err := f.sweeper.Step(f, getEnvironment(), caller.monotonicTime)
+		require.NoError(t, err)
+		f.Commit(outcome.Mutations)
+		outcome, err = registry.Evaluate(f, getEnvironment(), f.prepareRequest(admin, requestID, createAccount("b")))
+		require.NoError(t, err)
+		requireResultReasons(t, outcome, expected)
+	}
+	requireReasonAfterSweep(caller.generateRequestID(), committed)
+	caller.advanceTime(registry.RequestRetention - time.Minute)
+	for _, requestID := range []string{"chosen", beforeStep, beforeTerm} {
+		requireReasonAfterSweep(requestID, unavailable)
+	}
+	caller.advanceTime(time.Minute)
+	requireReasonAfterSweep("chosen", committed)
+	termStartTime = caller.Now
+	requireReasonAfterSweep("chosen", committed)
 }

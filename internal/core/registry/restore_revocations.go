@@ -23,9 +23,10 @@ var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
-	// commitTime and revokerPrefixes are those of logentry.RevocationRow.
+	// commitTime, revokerPrefixes and requestHashes are those of logentry.RevocationRow.
 	commitTime      int64
 	revokerPrefixes []string
+	requestHashes   []uint64
 	// secretID is the value of a KindSecretID row, which has no sequence.
 	secretID token.ID
 }
@@ -159,7 +160,9 @@ func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 	}
 	var value logentry.RevocationRow
 	err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key))
-	return lostRevocation{key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime(), revokerPrefixes: value.GetRevokerPrefixes()}, err
+	return lostRevocation{
+		key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime(), revokerPrefixes: value.GetRevokerPrefixes(), requestHashes: value.GetRequestHashes(),
+	}, err
 }
 
 func validateRevocationKey(key logentry.Key) error {
@@ -229,7 +232,7 @@ func (r *restorer) isDisregarded(revocation lostRevocation) bool {
 }
 
 func (l lostRevocation) buildRow() *logentry.RevocationRow {
-	return &logentry.RevocationRow{Sequence: l.sequence, CommitTime: l.commitTime}
+	return &logentry.RevocationRow{Sequence: l.sequence, CommitTime: l.commitTime, RequestHashes: l.requestHashes}
 }
 
 // revokeLaterTokens revokes by ID the tokens that an account got while its revocation was lost. Only the account's row relates

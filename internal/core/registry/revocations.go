@@ -144,7 +144,8 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 		return effect{}, err
 	}
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
-	e.putRevocation(logentry.NameKey(logentry.KindPrefixRevocation, prefix))
+	row := &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RequestHashes: e.listRequestHashes(prefix)}
+	e.putRow(logentry.NameKey(logentry.KindPrefixRevocation, prefix), row)
 	e.addPrefixLength(prefix)
 	e.startIssuanceHold(prefix)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix}, nil

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -11,18 +12,33 @@ import (
 // Every shard holds the revocation of a prefix or a wildcard ID, so a recovered shard can take such a shared revocation from the
 // others. Their sequences mean nothing to it, so the row has only its commit time. See journal/bug-shared-revocation-lost-on-one-shard.md.
 
-// ScanSharedRevocations passes visit the shared revocations that committed after afterTime, without their sequences.
-func ScanSharedRevocations(reader Reader, afterTime int64, visit func(*logentry.Row) error) error {
+// maxRequestHashes bounds logentry.RevocationRow.RequestHashes. Concurrent revocations of a prefix can commit in another order on each shard.
+const maxRequestHashes = 16
+
+// EntryFinder returns a shard's committed entry at sequence, or nil if that is no longer known.
+type EntryFinder func(sequence uint64) (*logentry.Entry, error)
+
+// ScanSharedRevocations passes visit the shared revocations that committed after afterTime, without their sequences. The row of an
+// earlier release has no commit time, and is omitted unless findEntry has its entry.
+func ScanSharedRevocations(reader Reader, findEntry EntryFinder, afterTime int64, visit func(*logentry.Row) error) error {
 	t := transaction{reader: reader}
 	visitRow := func(key, value []byte) bool {
 		if logentry.KindOf(key) == logentry.KindTokenRevocation && !t.parseKey(key).TokenID.IsWildcardID() {
 			return true
 		}
 		var row logentry.RevocationRow
-		if t.decodeRow(key, value, &row); row.GetCommitTime() <= afterTime {
+		if t.decodeRow(key, value, &row); row.GetCommitTime() == 0 {
+			entry, err := findEntry(row.GetSequence())
+			t.recordError(err)
+			// A merged revocation has the sequence of another history.
+			if slices.ContainsFunc(entry.GetMutations(), func(mutation *logentry.Mutation) bool { return bytes.Equal(mutation.GetKey(), key) }) {
+				row.CommitTime = entry.GetCommitTime()
+			}
+		}
+		if row.GetCommitTime() <= afterTime {
 			return true
 		}
-		shared, err := (&logentry.RevocationRow{CommitTime: row.GetCommitTime(), RevokerPrefixes: row.GetRevokerPrefixes()}).MarshalVT()
+		shared, err := (&logentry.RevocationRow{CommitTime: row.GetCommitTime(), RevokerPrefixes: row.GetRevokerPrefixes(), RequestHashes: row.GetRequestHashes()}).MarshalVT()
 		if err == nil {
 			err = visit(&logentry.Row{Key: bytes.Clone(key), Value: shared})
 		}
@@ -57,6 +73,21 @@ func (l lostRevocation) isSharedPrefix() bool {
 	return l.key.Kind == logentry.KindPrefixRevocation && l.sequence == 0
 }
 
+// listRequestHashes returns logentry.RevocationRow.request_hashes for this request's revocation of a prefix.
+func (e *evaluator) listRequestHashes(prefix string) []uint64 {
+	if e.requestID == "" {
+		return nil
+	}
+	digest := computeKeyDigest(e.access.principalName, e.requestID)
+	hashes := append(e.getNameRevocation(logentry.KindPrefixRevocation, prefix).GetRequestHashes(), binary.BigEndian.Uint64(digest[:]))
+	return hashes[max(len(hashes)-maxRequestHashes, 0):]
+}
+
+// isRequestMissingFrom reports whether own proves that its shard has not committed the request that last wrote l.
+func (l lostRevocation) isRequestMissingFrom(own *logentry.RevocationRow) bool {
+	return len(l.requestHashes) > 0 && len(own.GetRequestHashes()) > 0 && !slices.Contains(own.GetRequestHashes(), l.requestHashes[len(l.requestHashes)-1])
+}
+
 // boundSharedPrefix returns this shard's row for another one's revocation of a prefix, or an empty row if it needs none.
 func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.RevocationRow, error) {
 	own := t.getNameRevocation(logentry.KindPrefixRevocation, string(revocation.key.Name))
@@ -80,7 +111,7 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	}
 	// Tokens from after the revocation are its replacements. A deleted token has no time, so it is covered only without an own part.
 	lastEarlier, beforeFirstLater, err := findRevocationBounds(t.reader, revocation, revocation.commitTime)
-	if revocation.sequence = lastEarlier; !mayHaveOwnPart {
+	if revocation.sequence = lastEarlier; !mayHaveOwnPart || revocation.isRequestMissingFrom(own) {
 		revocation.sequence = max(lastEarlier, beforeFirstLater)
 	}
 	if revocation.sequence <= own.GetSequence() {

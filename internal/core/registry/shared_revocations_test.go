@@ -57,8 +57,8 @@ func TestPrefixRevocationOfAnotherShardSparesItsReplacements(t *testing.T) {
 	}
 }
 
-func (f *fixture) mergeSharedPrefix(prefix string, commitTime int64) {
-	value, err := (&logentry.RevocationRow{CommitTime: commitTime}).MarshalVT()
+func (f *fixture) mergeSharedPrefix(prefix string, commitTime int64, requestHashes ...uint64) {
+	value, err := (&logentry.RevocationRow{CommitTime: commitTime, RequestHashes: requestHashes}).MarshalVT()
 	require.NoError(f.t, err)
 	f.mergeBoundedRevocation(&logentry.Row{Key: logentry.NameKey(logentry.KindPrefixRevocation, prefix), Value: value}, commitTime)
 }
@@ -77,7 +77,7 @@ func TestPrefixRevocationOfAnotherShardCoversAMergedReplacement(t *testing.T) {
 
 // restoreAfterSharedPrefix returns the state of the deleted token after a recovery, a merge and a restore. The source continues
 // for a minute after the other shard's commit, so the bound comes from the tokens' times.
-func (f *fixture) restoreAfterSharedPrefix(deleted string, commitTime int64) tessalyv1.RecordState {
+func (f *fixture) restoreAfterSharedPrefix(deleted string, commitTime int64, requestHashes ...uint64) tessalyv1.RecordState {
 	target := maps.Clone(f.Rows)
 	f.write(deleteToken(deleted))
 	f.advanceTime(time.Minute)
@@ -90,7 +90,7 @@ func (f *fixture) restoreAfterSharedPrefix(deleted string, commitTime int64) tes
 	f.startEpoch(recovery)
 	after, _ := registry.GetSharedLossInterval(recovery)
 	require.Less(f.t, after, commitTime, "a repeat may have completed the revocation in the missing interval")
-	f.mergeSharedPrefix("a", commitTime)
+	f.mergeSharedPrefix("a", commitTime, requestHashes...)
 	require.Equal(f.t, stateActive, f.getToken(later).GetState())
 	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
 	f.completeJob("job", target)
@@ -113,8 +113,41 @@ func TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement(t *testing.
 	require.Equal(t, stateActive, f.restoreAfterSharedPrefix(f.issue("a", time.Hour), commitTime))
 }
 
-// A deleted token has no creation time, so the shard has the same rows as in the previous test.
+// listOtherShardHashes returns the request hashes that another shard sends after it has revoked the prefix with each of requestIDs.
+func listOtherShardHashes(t *testing.T, requestIDs ...string) []uint64 {
+	other := newFixture(t)
+	for _, requestID := range requestIDs {
+		other.submit(operator, requestID, revokePrefix("a"))
+	}
+	var revocation logentry.RevocationRow
+	require.NoError(t, registry.ScanSharedRevocations(other, nil, 0, func(row *logentry.Row) error { return revocation.UnmarshalVT(row.GetValue()) }))
+	return revocation.GetRequestHashes()
+}
+
 func TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownRequestIDs []string
+		expected      tessalyv1.RecordState
+	}{
+		"the shard lacks the second":          {[]string{"first"}, stateRevoked},
+		"the shard has both":                  {[]string{"first", "second"}, stateActive},
+		"the shard has both in another order": {[]string{"second", "first"}, stateActive},
+		"the shard lacks the first":           {[]string{"second"}, stateActive},
+		"the shard's last request is unknown": {[]string{"first", ""}, stateActive},
+	} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		for _, requestID := range test.ownRequestIDs {
+			f.submit(operator, requestID, revokePrefix("a"))
+		}
+		deleted := f.issue("a", time.Hour)
+		f.advanceTime(2 * registry.MaxIssuanceHold)
+		assert.Equal(t, test.expected, f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime, listOtherShardHashes(t, "first", "second")...), name)
+	}
+}
+
+// Without request hashes, the shard has the same rows as in TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement.
+func TestSecondPrefixRevocationOfAnEarlierReleaseCoversADeletedToken(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("a"), revokePrefix("a"))
 	deleted := f.issue("a", time.Hour)
@@ -164,7 +197,7 @@ func TestLateRepeatOfAWildcardRenewsItsCommitTime(t *testing.T) {
 	after, _ := registry.GetSharedLossInterval(&logentry.RecoveryRow{MissingSince: f.GetEnvironment().CommitTime})
 	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revocation}})
 	rowCount := 0
-	require.NoError(t, registry.ScanSharedRevocations(f, after, func(*logentry.Row) error {
+	require.NoError(t, registry.ScanSharedRevocations(f, nil, after, func(*logentry.Row) error {
 		rowCount++
 		return nil
 	}))

@@ -66,6 +66,7 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	step.removeBuckets(logentry.KindQuota, &step.cursor.QuotaBucket, computeBucket(step.CommitTime, quotaBucketWidth))
 	hasCursorMoved := len(step.mutations) > 0
 	s.advanceWatermark(step, monotonicTime)
+	step.removeLostRequestsRows()
 	if step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, step.expireRequestBuckets()) || hasCursorMoved {
 		step.putRow(cursorKey, step.cursor)
 	}
