@@ -56,4 +56,4 @@ It now keeps the newest (`TestRebuildGetsTheNewestVersionOfARequestRow`, which f
 
 **Tests.** `TestLostRequestTakesEffectOnceWhileCommitTimesAreAheadOfTheClocks`, `TestLostRequestRefusalsEndWhileCommitTimesAreAheadOfTheClocks`. On processes, with commit times an hour ahead, a repeated enable succeeded without the fix and was refused with it, in one run each.
 
-**Cost.** A change of leader within those 16 minutes starts them again. With a lead under 16 minutes, an ID from before the clocks' step can look new, so new IDs are refused too, as before, until the clocks pass the recovery's start or the markers are deleted.
+**Cost.** A change of leader within those 16 minutes starts them again. With a lead under 16 minutes, an ID from before the clocks' step can look new, so new IDs are refused too, as before, until the clocks pass the recovery's start or the markers are deleted (`TestNewRequestIsSparedWhileCommitTimesAreSlightlyAhead`, expected to fail).

@@ -11,9 +11,12 @@ import (
 
 func TestRequestIDOutlastsTwoRebuilds(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
-	_, repeatEnable := c.enableAndDisableLedger()
+	disableTime, repeatEnable := c.enableAndDisableLedger()
+	c.waitForArchive(disableTime)
+	// Another copy may still lack the end of the first epoch at the second rebuild, and would report its request IDs as lost.
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
 	for _, name := range []string{"first", "second"} {
-		c.waitForArchive(c.commitWrite(client.CreateAccount{Name: name}).CommitTime)
+		c.waitUntilCopyHas("zone-a", c.commitWrite(client.CreateAccount{Name: name}).CommitTime)
 		c.rebuildOneShard()
 		require.NoError(t, c.WaitUntilReady(c.ctx))
 	}

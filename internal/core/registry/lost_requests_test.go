@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // generateRequestID is requestid.Generate for the fixture's clock.
@@ -155,4 +157,16 @@ func TestLostRequestRefusalsEndWhileCommitTimesAreAheadOfTheClocks(t *testing.T)
 	requireReasonAfterSweep("chosen", committed)
 	termStartTime = caller.Now
 	requireReasonAfterSweep("chosen", committed)
+}
+
+func TestNewRequestIsSparedWhileCommitTimesAreSlightlyAhead(t *testing.T) {
+	const lead = 5 * time.Minute
+	f, caller := newFixture(t), newFixture(t)
+	f.rebuildWithoutRequestRows(f.submit(admin, "chosen", createAccount("a")))
+	caller.Now = f.Now.Add(-lead)
+	environment := f.GetEnvironment()
+	environment.CommitTimeLead, environment.LeadershipDuration = lead, time.Minute
+	outcome, err := registry.Evaluate(f, environment, f.prepareRequest(admin, caller.generateRequestID(), createAccount("b")))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Nil(t, outcome.Results[0].GetError()) })
 }
