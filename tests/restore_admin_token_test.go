@@ -8,14 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // issueWriterAdminToken returns an archived admin token for ledgerAccount, which a restore of admins/ to targetTime removes.
@@ -75,10 +74,28 @@ func TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished(t *tes
 }
 
 // The disagreement prolongs the authorization deadlines, and the cut withholds the gateway's writes until the job has finished.
-// The bug shows only if the cut falls between the check of a write's admin token and the delivery of that write.
+// A missing fence shows only if the cut falls between the check of a write's admin token and the delivery of that write.
 func TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree(t *testing.T) {
-	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}))
+	t.Parallel()
+	t.Run("same shard", func(t *testing.T) { requireNoWriteAfterRestoreWithClockSpan(t, 1) })
+	t.Run("different stores", func(t *testing.T) { requireNoWriteAfterRestoreWithClockSpan(t, findSeparatingShardCount()) })
+}
+
+// findSeparatingShardCount returns the lowest shard count with which ledgerAccount and its admin token are on different shards.
+func findSeparatingShardCount() uint32 {
+	shardCount := uint32(2)
+	for token.SlotOf(ledgerAccount).Shard(shardCount) == token.SlotOf("admins/writer").Shard(shardCount) {
+		shardCount++
+	}
+	return shardCount
+}
+
+func requireNoWriteAfterRestoreWithClockSpan(t *testing.T, shardCount uint32) {
+	c := startIdleRestoreCluster(t, avoidElections(devcluster.Options{ShardCount: int(shardCount), GatewaysPerZone: 1}))
 	targetTime, adminToken := c.issueWriterAdminToken()
+	if shardCount > 1 {
+		c.pinLeader("admins/writer", "b1")
+	}
 	c.pinLeader(ledgerAccount, "c1")
 	c.stepClocksOfTwoZones(30 * time.Second)
 	c.waitForProblem("gateway-a1", "do not establish the time")
@@ -102,7 +119,5 @@ func TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree(t *t
 			lateTokenCount++
 		}
 	}
-	knownbug.AllowFailure(t, func(t assert.TestingT) {
-		assert.Zero(t, lateTokenCount, "tokens were issued after the job's close_time")
-	})
+	require.Zero(t, lateTokenCount, "tokens were issued after the job's close_time")
 }

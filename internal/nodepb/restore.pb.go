@@ -947,12 +947,13 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +
 	"\x0eGetRestoreJobs\x12&.tessaly.node.v1.GetRestoreJobsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
-	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse2\xe7\x04\n" +
+	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse2\xc9\x05\n" +
 	"\x13RestoreApplyService\x12^\n" +
 	"\x0eGetRestoreJobs\x12&.tessaly.node.v1.GetRestoreJobsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12V\n" +
 	"\fReadLiveRows\x12$.tessaly.node.v1.ReadLiveRowsRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12d\n" +
 	"\x11ApplyRestoreSteps\x12).tessaly.node.v1.ApplyRestoreStepsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12j\n" +
-	"\x14ApplyLostRevocations\x12,.tessaly.node.v1.ApplyLostRevocationsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
+	"\x14ApplyLostRevocations\x12,.tessaly.node.v1.ApplyLostRevocationsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12`\n" +
+	"\x10FenceAdminTokens\x12&.tessaly.node.v1.GetRestoreJobsRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
 	"\x10FinishRestoreJob\x12(.tessaly.node.v1.FinishRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12b\n" +
 	"\x10CancelRestoreJob\x12(.tessaly.node.v1.CancelRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponseB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
@@ -1011,19 +1012,21 @@ var file_internal_nodepb_restore_proto_depIdxs = []int32{
 	5,  // 16: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
 	7,  // 17: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
 	6,  // 18: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
-	4,  // 19: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
-	3,  // 20: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	0,  // 21: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 22: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 23: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 24: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	19, // 25: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
-	0,  // 26: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 27: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 28: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 29: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
+	2,  // 19: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	4,  // 20: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
+	3,  // 21: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	0,  // 22: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 23: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 24: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 25: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	19, // 26: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
+	0,  // 27: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 28: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 29: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 30: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 31: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

@@ -209,6 +209,7 @@ const (
 	RestoreApplyService_ReadLiveRows_FullMethodName         = "/tessaly.node.v1.RestoreApplyService/ReadLiveRows"
 	RestoreApplyService_ApplyRestoreSteps_FullMethodName    = "/tessaly.node.v1.RestoreApplyService/ApplyRestoreSteps"
 	RestoreApplyService_ApplyLostRevocations_FullMethodName = "/tessaly.node.v1.RestoreApplyService/ApplyLostRevocations"
+	RestoreApplyService_FenceAdminTokens_FullMethodName     = "/tessaly.node.v1.RestoreApplyService/FenceAdminTokens"
 	RestoreApplyService_FinishRestoreJob_FullMethodName     = "/tessaly.node.v1.RestoreApplyService/FinishRestoreJob"
 	RestoreApplyService_CancelRestoreJob_FullMethodName     = "/tessaly.node.v1.RestoreApplyService/CancelRestoreJob"
 )
@@ -233,6 +234,9 @@ type RestoreApplyServiceClient interface {
 	// must be open. The sender sends every such revocation before the job's first step. Those outside the job's range
 	// are ignored, unless they precede a recovery in which the calling copy has not completed MergeRevocations.
 	ApplyLostRevocations(ctx context.Context, in *ApplyLostRevocationsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
+	// FenceAdminTokens has no effect while the leader's clock bounds are equal. Otherwise the leader evaluates no further write
+	// whose admin token is in the job's range, and was checked before this call. The job may have finished on this shard.
+	FenceAdminTokens(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	CancelRestoreJob(ctx context.Context, in *CancelRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
@@ -295,6 +299,16 @@ func (c *restoreApplyServiceClient) ApplyLostRevocations(ctx context.Context, in
 	return out, nil
 }
 
+func (c *restoreApplyServiceClient) FenceAdminTokens(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreJobsResponse)
+	err := c.cc.Invoke(ctx, RestoreApplyService_FenceAdminTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *restoreApplyServiceClient) FinishRestoreJob(ctx context.Context, in *FinishRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreJobsResponse)
@@ -335,6 +349,9 @@ type RestoreApplyServiceServer interface {
 	// must be open. The sender sends every such revocation before the job's first step. Those outside the job's range
 	// are ignored, unless they precede a recovery in which the calling copy has not completed MergeRevocations.
 	ApplyLostRevocations(context.Context, *ApplyLostRevocationsRequest) (*RestoreJobsResponse, error)
+	// FenceAdminTokens has no effect while the leader's clock bounds are equal. Otherwise the leader evaluates no further write
+	// whose admin token is in the job's range, and was checked before this call. The job may have finished on this shard.
+	FenceAdminTokens(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error)
 	// FinishRestoreJob closes the job on one shard after its last batch.
 	FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error)
 	CancelRestoreJob(context.Context, *CancelRestoreJobRequest) (*RestoreJobsResponse, error)
@@ -359,6 +376,9 @@ func (UnimplementedRestoreApplyServiceServer) ApplyRestoreSteps(context.Context,
 }
 func (UnimplementedRestoreApplyServiceServer) ApplyLostRevocations(context.Context, *ApplyLostRevocationsRequest) (*RestoreJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyLostRevocations not implemented")
+}
+func (UnimplementedRestoreApplyServiceServer) FenceAdminTokens(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceAdminTokens not implemented")
 }
 func (UnimplementedRestoreApplyServiceServer) FinishRestoreJob(context.Context, *FinishRestoreJobRequest) (*RestoreJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestoreJob not implemented")
@@ -452,6 +472,24 @@ func _RestoreApplyService_ApplyLostRevocations_Handler(srv interface{}, ctx cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RestoreApplyService_FenceAdminTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRestoreJobsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreApplyServiceServer).FenceAdminTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RestoreApplyService_FenceAdminTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreApplyServiceServer).FenceAdminTokens(ctx, req.(*GetRestoreJobsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RestoreApplyService_FinishRestoreJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishRestoreJobRequest)
 	if err := dec(in); err != nil {
@@ -506,6 +544,10 @@ var RestoreApplyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyLostRevocations",
 			Handler:    _RestoreApplyService_ApplyLostRevocations_Handler,
+		},
+		{
+			MethodName: "FenceAdminTokens",
+			Handler:    _RestoreApplyService_FenceAdminTokens_Handler,
 		},
 		{
 			MethodName: "FinishRestoreJob",

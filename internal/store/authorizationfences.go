@@ -21,6 +21,8 @@ const fenceLifetime = registry.AuthorizationLifetime + time.Second
 type authorizationFences struct {
 	mutex   sync.Mutex
 	entries expiringMap[fencedName, authorizationFence]
+	// ranges has the fences of restore jobs.
+	ranges expiringMap[registry.NameRange, authorizationFence]
 	// clockSpan is the disagreement of the clocks at the last fence, which prolongs the deadlines.
 	clockSpan time.Duration
 }
@@ -41,11 +43,10 @@ type authorizationFence struct {
 }
 
 func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval, request *nodepb.CompleteRevocationRequest) {
-	fence := authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew), commitHash: request.GetCommitHash()}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
-	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
+	fence := f.prepareFence(now, bounds)
+	fence.commitHash = request.GetCommitHash()
 	for _, account := range request.GetAccounts() {
 		added, earlierCommitTime := fence, uint64(request.GetEarlierWithdrawalTimes()[account])
 		added.commitHash = cmp.Or(earlierCommitTime, fence.commitHash)
@@ -54,6 +55,25 @@ func (f *authorizationFences) addFences(now time.Duration, bounds clock.Interval
 	if prefix := request.GetPrefix(); prefix != "" {
 		f.putFence(fencedName{name: prefix, isPrefix: true}, fence)
 	}
+}
+
+func (f *authorizationFences) addRangeFence(now time.Duration, bounds clock.Interval, names registry.NameRange) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	fence := f.prepareFence(now, bounds)
+	f.ranges.putEntry(names, fence)
+}
+
+// prepareFence returns a fence for the current time, and must precede its insertion.
+func (f *authorizationFences) prepareFence(now time.Duration, bounds clock.Interval) authorizationFence {
+	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
+	f.expireFences(now)
+	return authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew)}
+}
+
+func (f *authorizationFences) expireFences(now time.Duration) {
+	f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
+	f.ranges.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 }
 
 // putFence keeps an earlier fence of the same commit, so that the repeats of a request cannot starve a token that is valid again.
@@ -67,14 +87,24 @@ func (f *authorizationFences) putFence(name fencedName, fence authorizationFence
 func (f *authorizationFences) isFenced(now time.Duration, principal *nodepb.Principal, deadline int64, receiveTime time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.entries.expire(now, fenceLifetime+f.clockSpan, math.MaxInt); f.entries.isEmpty() {
+	if f.expireFences(now); f.entries.isEmpty() && f.ranges.isEmpty() {
 		return false
+	}
+	isBeforeFence := func(fence authorizationFence) bool {
+		return receiveTime <= fence.receiveTime || deadline-int64(registry.AuthorizationLifetime) <= fence.checkTime
 	}
 	isRefusedBy := func(name fencedName) bool {
 		fence, found := f.entries.getEntry(name)
-		return found && (receiveTime <= fence.receiveTime || deadline-int64(registry.AuthorizationLifetime) <= fence.checkTime)
+		return found && isBeforeFence(fence)
 	}
 	account := principal.GetAccount()
+	for _, generation := range [...]map[registry.NameRange]authorizationFence{f.ranges.older, f.ranges.newer} {
+		for names, fence := range generation {
+			if account != "" && names.Contains(account) && isBeforeFence(fence) {
+				return true
+			}
+		}
+	}
 	for index := range len(account) {
 		if isRefusedBy(fencedName{name: account[:index+1], isPrefix: true}) {
 			return true
@@ -104,4 +134,21 @@ func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.C
 		},
 	})
 	return &nodepb.CompleteRevocationResponse{}, err
+}
+
+// FenceAdminTokens covers the writes whose deadlines the span of the clocks has prolonged. The vault has waited for the others.
+func (s *restoreApplyService) FenceAdminTokens(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, s.store.fenceJobRanges)
+}
+
+func (s *Store) fenceJobRanges(reader registry.Reader, environment registry.Environment, request *nodepb.GetRestoreJobsRequest) (registry.RestoreOutcome, error) {
+	outcome, err := registry.GetRestoreJobs(reader, environment, request)
+	bounds := s.options.MajorityTime.Read()
+	for _, job := range outcome.Response.GetJobs() {
+		// A job that was cancelled before it was opened has no specification.
+		if names, rejection := registry.ValidateRestoreSpecification(job.GetSpecification()); rejection == nil && bounds.GetWidth() > 0 {
+			s.authorizationFences.addRangeFence(s.options.Clock.Monotonic(), bounds, names)
+		}
+	}
+	return outcome, err
 }

@@ -34,6 +34,19 @@ func TestFenceOutlastsADeadlineThatTheClocksProlong(t *testing.T) {
 	}
 }
 
+func TestRangeFenceRefusesOnlyEarlierChecksInItsRange(t *testing.T) {
+	var fences authorizationFences
+	bounds := clock.Interval{Latest: int64(30 * time.Second)}
+	fences.addRangeFence(0, bounds, registry.NameRange{End: "b"})
+	deadline := bounds.Latest + int64(registry.AuthorizationLifetime)
+	for now := time.Second; now < bounds.GetWidth()+registry.AuthorizationLifetime; now += time.Second {
+		for account, expected := range map[string]bool{"admin": true, "b": false, "": false} {
+			require.Equal(t, expected, fences.isFenced(now, &nodepb.Principal{Account: account}, deadline, now), "account=%q now=%s", account, now)
+		}
+		require.False(t, fences.isFenced(now, &nodepb.Principal{Account: "admin"}, deadline+int64(now), now), "now=%s", now)
+	}
+}
+
 func TestOnlyAnotherCommitRenewsAFence(t *testing.T) {
 	var fences authorizationFences
 	for index, step := range []struct {

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -112,11 +114,23 @@ func (r *runner) attempt(ctx context.Context) (isClosed bool, err error) {
 // waitForAuthorizedWrites follows the last step. It returns once no shard can evaluate a write of an admin token from which
 // a step, of any copy, has taken access.
 func (r *runner) waitForAuthorizedWrites(ctx context.Context) error {
-	job, err := r.manager.options.FindLeader.getJob(ctx, r.shard.GetNumber(), r.approval.GetJobId())
+	find, jobID := r.manager.options.FindLeader, r.approval.GetJobId()
+	job, err := find.getJob(ctx, r.shard.GetNumber(), jobID)
 	if err != nil || !job.GetChangedAdminAccount() {
 		return err
 	}
-	return sleep(ctx, registry.AuthorizationLifetime+clock.MaxSkew)
+	if err := sleep(ctx, registry.AuthorizationLifetime+clock.MaxSkew); err != nil {
+		return err
+	}
+	// Clocks that disagree prolong the authorization deadlines.
+	_, err = collectJobs(ctx, uint32(len(r.approval.GetFenceSequences())), func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
+		job, err := callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FenceAdminTokens, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobID})
+		if status.Code(err) == codes.Unimplemented {
+			err = nil // The store is not upgraded yet.
+		}
+		return job, err
+	})
+	return err
 }
 
 func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) error {

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -37,6 +39,8 @@ type mockJobLeader struct {
 
 	mutex           sync.Mutex
 	cancelledShards []uint32
+	// fenceCodes has the status of FenceAdminTokens by shard.
+	fenceCodes [2]codes.Code
 }
 
 func newMockJobLeader(shard *history.Shard, target time.Time, rows registrytest.Rows) *mockJobLeader {
@@ -72,6 +76,10 @@ func (l *mockJobLeader) ApplyLostRevocations(_ context.Context, request *nodepb.
 		l.revocations = append(l.revocations, request.GetRevocations()...)
 	}
 	return l.buildResponse(nil)
+}
+
+func (l *mockJobLeader) FenceAdminTokens(_ context.Context, request *nodepb.GetRestoreJobsRequest, _ ...grpc.CallOption) (*nodepb.RestoreJobsResponse, error) {
+	return new(nodepb.RestoreJobsResponse), status.Error(l.fenceCodes[request.GetShard()], "injected")
 }
 
 func (l *mockJobLeader) FinishRestoreJob(context.Context, *nodepb.FinishRestoreJobRequest, ...grpc.CallOption) (*nodepb.RestoreJobsResponse, error) {
@@ -126,6 +134,17 @@ func TestJobThatAShardHasLostIsCancelledOnTheOthers(t *testing.T) {
 	leader.runJob(t, shard)
 	require.Contains(t, leader.job.GetCancelReason(), "has lost the job")
 	require.ElementsMatch(t, []uint32{0, 1}, leader.cancelledShards)
+}
+
+// A store of an earlier release answers with codes.Unimplemented.
+func TestShardThatChangedAnAdminAccountFinishesOnlyAfterFencingEveryShard(t *testing.T) {
+	for code, expected := range map[codes.Code]bool{codes.OK: true, codes.Unimplemented: true, codes.DeadlineExceeded: false} {
+		shard, targetTime := archiveStates(t, registrytest.Rows{}, registrytest.Rows{})
+		leader := newMockJobLeader(shard, targetTime, nil)
+		leader.job.ChangedAdminAccount, leader.fenceCodes[1] = true, code
+		isClosed, err := leader.newRunner(shard).attempt(t.Context())
+		require.Equal(t, expected, isClosed, "code=%s error=%v", code, err)
+	}
 }
 
 // A store of an earlier release rejects valid batches until it is upgraded.
