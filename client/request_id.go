@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -67,12 +66,14 @@ type writeIdentity struct {
 func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, operations ...*tessalyv1.Operation) (writeIdentity, *Error) {
 	identity := writeIdentity{requestID: getSuppliedRequestID(options), adminToken: getPinnedToken(c.pinAdminToken(context.Background()))}
 	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
-	needsSamePrincipal := slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
+	needsSamePrincipal := requestid.NeedsDeduplication(operations...)
 	if identity.isSupplied = identity.requestID != ""; !identity.isSupplied {
 		if identity.requestID = requestid.Generate(operations...); hasSuppliedToken {
 			identity.requestID = requestid.RemoveTime(identity.requestID)
 		}
 		identity.requestID = requestid.AddTag(identity.requestID, computeCredentialTag(identity.adminToken))
+	} else if err := requestid.CheckTag(identity.requestID, operations...); err != nil {
+		return identity, &Error{Reason: ReasonUnavailable, RequestID: identity.requestID, Message: "not sent, because " + err.Error()}
 	} else if earlier, found := c.findEarlierWrite(identity.requestID); found {
 		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
 			identity.adminToken = earlier.adminToken

@@ -15,10 +15,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/pki"
 )
 
@@ -26,14 +24,13 @@ import (
 func TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
 	names, service := c.createAccountOnEveryShard(), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
-	delayed := &tessalyv1.DeleteAccountRequest{Name: names[0]}
-	delayed.RequestId = requestid.Generate(&tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: delayed}})
+	delayed := &tessalyv1.DeleteAccountRequest{Name: names[0], RequestId: c.generateUnsentRequestID(c.operator, client.DeleteAccount{Name: names[0]})}
 	_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
 		return service.DeleteAccount(c.ctx, &tessalyv1.DeleteAccountRequest{Name: names[1], RequestId: delayed.GetRequestId()})
 	})
-	require.NoError(t, err)
+	require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err))
 	_, err = callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.DeleteAccount(c.ctx, delayed) })
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	require.NoError(t, err)
 }
 
 func TestNoWriteCommitsAfterItsAdminTokenHasExpired(t *testing.T) {

@@ -155,6 +155,9 @@ func (c *writeCall) classifyRequest() (err error) {
 	if err := registry.ValidateRequestID(c.requestID); err != nil {
 		return err
 	}
+	if err := requestid.CheckTag(c.requestID, c.operations...); err != nil {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
+	}
 	if err := c.gateway.checkConnectionAge(c.ctx, c.arrival); err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +27,13 @@ const (
 	hashOffset   = 16
 	idSize       = 20
 	tagSeparator = "."
+)
+
+// AddTag appends one of these markers. Each has six characters of encoding, which decode to no byte, so earlier releases still
+// read the time and the hash of such an ID.
+const (
+	untaggedMarker = "TSRGEN"
+	taggedMarker   = "TSRTAG"
 )
 
 // encoding preserves the order of bytes.
@@ -73,6 +82,9 @@ func IsGenerated(requestID string) bool { return decodeID(requestID) != nil }
 
 func decodeID(requestID string) []byte {
 	requestID, _, _ = strings.Cut(requestID, tagSeparator)
+	if length := encoding.EncodedLen(idSize); len(requestID) > length && (requestID[length:] == untaggedMarker || requestID[length:] == taggedMarker) {
+		requestID = requestID[:length]
+	}
 	if id, err := encoding.DecodeString(requestID); err == nil && len(id) == idSize {
 		return id
 	}
@@ -80,20 +92,39 @@ func decodeID(requestID string) []byte {
 }
 
 // IsGeneratedForOthers reports whether requestID is a result of AddTag for other records than those of operations. Without a
-// tag, it could be an ID of the second release's client, which has random bits in place of the hash.
+// marker or a tag, it could be an ID of the second release's client, which has random bits in place of the hash.
 func IsGeneratedForOthers(requestID string, operations ...*tessalyv1.Operation) bool {
 	id, tag, _ := strings.Cut(requestID, tagSeparator)
 	// A caller's hexadecimal ID decodes too.
-	return len(tag) == TagLength && strings.Trim(id, "0123456789ABCDEF") != "" &&
-		IsGenerated(id) && !IsGeneratedFor(id, operations...)
+	hasTag := len(tag) == TagLength && strings.Trim(id, "0123456789ABCDEF") != "" && IsGenerated(id)
+	return (hasTag || hasMarker(requestID, untaggedMarker)) && !IsGeneratedFor(id, operations...)
 }
 
-// AddTag appends a tag, which is empty or has TagLength characters, to a result of Generate.
+func hasMarker(requestID, marker string) bool {
+	id, found := strings.CutSuffix(requestID, marker)
+	return found && IsGenerated(id)
+}
+
+// CheckTag fails for a result of AddTag that has lost its tag, or a part of it. No shard would recognize the repeat.
+func CheckTag(requestID string, operations ...*tessalyv1.Operation) error {
+	if id, tag, _ := strings.Cut(requestID, tagSeparator); len(tag) < TagLength && hasMarker(id, taggedMarker) && NeedsDeduplication(operations...) {
+		return fmt.Errorf("request_id=%q is truncated, expected %q and %d characters after %s; the write with the complete ID may have committed",
+			requestID, tagSeparator, TagLength, taggedMarker)
+	}
+	return nil
+}
+
+// NeedsDeduplication is false if each operation revokes one token, which is idempotent.
+func NeedsDeduplication(operations ...*tessalyv1.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
+}
+
+// AddTag appends a marker and a tag, which is empty or has TagLength characters, to a result of Generate.
 func AddTag(requestID, tag string) string {
 	if tag == "" {
-		return requestID
+		return requestID + untaggedMarker
 	}
-	return requestID + tagSeparator + tag
+	return requestID + taggedMarker + tagSeparator + tag
 }
 
 // GetTag returns the tag of a result of AddTag.

@@ -9,6 +9,8 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
+const testTag = "12345678"
+
 func TestGeneratedIDIsBoundToItsRecords(t *testing.T) {
 	revokeAccount := func(name string) *tessalyv1.Operation {
 		return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeAccount{RevokeAccount: &tessalyv1.RevokeAccountRequest{Name: name}}}
@@ -21,19 +23,42 @@ func TestGeneratedIDIsBoundToItsRecords(t *testing.T) {
 	require.False(t, IsGeneratedFor(id, revokePrefix))
 	require.False(t, IsGeneratedFor("chosen", revokeAccount("a")))
 
-	const tag = "12345678"
-	require.False(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("a")))
-	require.True(t, IsGeneratedForOthers(AddTag(id, tag), revokeAccount("b")))
-	require.True(t, IsGeneratedForOthers(AddTag(RemoveTime(id), tag), revokeAccount("b")))
-	for _, chosen := range []string{id, id + ".retry", "0123456789ABCDEF0123456789ABCDEF.20270101", "chosen."} {
+	// The client of the third release adds a tag without a marker.
+	for _, generated := range []string{AddTag(id, testTag), AddTag(id, ""), AddTag(RemoveTime(id), testTag), AddTag(RemoveTime(id), ""), id + "." + testTag} {
+		require.False(t, IsGeneratedForOthers(generated, revokeAccount("a")), "request_id=%s", generated)
+		require.True(t, IsGeneratedForOthers(generated, revokeAccount("b")), "request_id=%s", generated)
+	}
+	for _, chosen := range []string{id, id + ".retry", AddTag(id, "") + ".2", AddTag(id, "") + "-2", AddTag("chosen", ""), "0123456789ABCDEF0123456789ABCDEF.20270101", "chosen."} {
 		require.False(t, IsGeneratedForOthers(chosen, revokeAccount("b")), "request_id=%s", chosen)
 	}
 }
 
 // A caller that copies the ID from an error message would omit a trailing separator.
-func TestEmptyTagLeavesTheIDUnchanged(t *testing.T) {
+func TestIDWithAnEmptyTagIsAlphanumeric(t *testing.T) {
+	require.Regexp(t, "^[0-9A-V]+$", AddTag(Generate(), ""))
+}
+
+// The third release passes everything before the separator to the decoder.
+func TestMarkersDecodeToNoByte(t *testing.T) {
 	id := Generate()
-	require.Equal(t, id, AddTag(id, ""))
+	for _, marker := range []string{untaggedMarker, taggedMarker} {
+		decoded, err := encoding.DecodeString(id + marker)
+		require.NoError(t, err)
+		require.Equal(t, decodeID(id), decoded)
+	}
+}
+
+func TestOnlyATruncatedTagFailsTheCheck(t *testing.T) {
+	id, deletion := Generate(), &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: new(tessalyv1.DeleteAccountRequest)}}
+	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: new(tessalyv1.RevokeTokenRequest)}}
+	tagged := AddTag(id, testTag)
+	for length := len(id + taggedMarker); length < len(tagged); length++ {
+		require.Error(t, CheckTag(tagged[:length], deletion), "length=%d", length)
+		require.NoError(t, CheckTag(tagged[:length], revocation), "length=%d", length)
+	}
+	for _, complete := range []string{"", id, tagged, tagged + "-2", AddTag(id, ""), "chosen" + taggedMarker} {
+		require.NoError(t, CheckTag(complete, deletion))
+	}
 }
 
 func TestIDsAreDistinctAndOrderedByTime(t *testing.T) {
