@@ -60,9 +60,24 @@ A request with an ID from the Go client reserves nothing, so a program that reus
 **Failed attempt.** A certificate's client added the separator alone, so its IDs ended with a full stop. An independent model-run test read the ID from an error message as a word, without the stop: the repeat ran again and enabled
 an account that had been disabled since, in 2 of 2 runs. A constant tag would be dropped in the same way, and earlier clients would refuse to repeat it. That part is undone; `TestEmptyTagLeavesTheIDUnchanged` fails with it.
 
-**Still open** for a certificate's client, whose IDs have no tag. The client of 3c33107 has random bits in place of the hash, so each of its new requests has the form of a reuse, and must run.
-Only a reservation for every write could tell the two apart, at the cost in the table above. `TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` keeps its marker for those IDs.
-
 **Test.** `TestRequestIDOfTheGoClientIsRejectedForOtherRecords`, on processes. It fails without the fix.
 
 **Cost.** A tagged ID from a refused or expired request cannot be used for other records either.
+
+## IDs without a tag
+
+Two cases remained, because an ID without a tag looked like one of the client of 3c33107. That has random bits in place of the hash, and must run.
+
+- A certificate's ID that a program reused for other records was executed, and so was its own request in transit.
+- An admin token's ID that was copied only up to the full stop was a new ID. Its repeat recreated an account that had been deleted since.
+
+**Fix.** The client appends a marker to the 32 characters, without a separator: `TSRGEN` with a certificate, and `TSRTAG` before a tag. The gateway rejects the first for other records. It rejects the second without its whole tag, unless the request
+only revokes single tokens. The client does not send such a repeat, and reports an unknown outcome. Appending the current tag would be a guess, since the admin token may have been renewed.
+
+Go's base32 decoder gives no byte for six trailing characters, so 31139cc still reads the time and the hash, and needs no look-up (`TestMarkersDecodeToNoByte`). A marker within the 80 random bits would keep the length, but 32 of them would
+refuse an earlier client's write every 8 days at 6,000 writes per second, and more would let IDs without a time collide.
+
+**Tests.** `TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit` and `TestRepeatWithoutTheTagOfItsRequestIDHasNoEffect`, on processes. Both fail without the fix. The first now takes its ID from the client, and expects the reuse to be rejected instead of
+the delayed request. A repeat with a marked ID returned its first result on servers of all three releases, and from the command line of 31139cc.
+
+**Cost.** Six bytes in each request and log entry. The IDs of earlier clients have neither protection.

@@ -18,4 +18,7 @@
 - Listing the prefixes outside the range needs no new format, but takes dozens for each character of the blocked prefix, in a permanent row on every shard for each secret. No quota covers those rows, and their writer is the suspect. The restore could also recreate a native token whose secret's revocation was acknowledged.
 - Allowing the wildcard for an imported secret brings the first bug back: a blocked principal could reach a deleted token through an import of its digest outside the range.
 
+**Failed attempt.** The gateway ignored the wildcard's denial only for a secret with an alias. The marked test then passed. But on processes, a native token with the revoked secret could be issued afterwards, outside the range, and was valid in 3 of 3 runs.
+That is a wrong answer in place of an unknown outcome, so it is undone. What remains is an excluded range in the wildcard's row, a new format that restores, recoveries and the vault would all have to read.
+
 A revocation by `token_id` is acknowledged.

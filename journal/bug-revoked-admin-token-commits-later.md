@@ -72,10 +72,26 @@ A restore added no fence, so the write of a token that it removed could commit a
 **Fix.** A step that changes an account with a scope to write or revoke, or one of its tokens, sets a flag in the job's row. After the last step, the copy that finishes the shard first waits until the deadlines of such writes have passed.
 The flag survives a change of leader or of copy. Waiting in every job would need no flag, but would slow the restores that touch no admin account.
 
-**Open.** Such a write can still commit between the step and the job's end (`TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken`, expected to fail).
-Clocks that disagree prolong the deadlines, and the wait does not follow (`TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree`, on processes, allowed to fail).
-With two zones 30 s ahead, that test got tokens issued after the job in 4 of 4 runs, and with correct clocks in 0 of 3. A cancelled job, and a vault node or leader of an earlier release, do not wait.
-
 **Test.** `TestNoWriteCommitsAfterTheRestoreThatRemovesItsAdminTokenHasFinished`, on processes.
 
-**Cost.** 1.6 s for such a restore.
+**Cost.** 1.6 s for such a restore. A cancelled job, and a vault node or leader of an earlier release, do not wait.
+
+### While the clocks disagree
+
+The span of the clocks prolongs the deadlines, and the wait did not follow. With two zones 30 s ahead, the removed token issued tokens after the job had finished.
+
+**Fix.** After the wait, the copy calls `FenceAdminTokens` on every shard's leader, and finishes only once all have answered. A leader that knows a span fences the admin tokens in the job's range, as it does for a revocation and with
+the same limits. Any other leader does nothing, because there the deadlines have passed. Waiting for the span instead would delay the job for as long as the clocks differ.
+
+**Tests.** `TestNoWriteCommitsAfterTheRestoreOfItsAdminTokenWhileTheClocksDisagree`, on processes, failed without the fence in 4 of 4 runs on one shard, and in 4 of 4 with the token and the write on different stores.
+`TestShardThatChangedAnAdminAccountFinishesOnlyAfterFencingEveryShard` covers the vault, and `TestRangeFenceRefusesOnlyEarlierChecksInItsRange` the leader.
+
+**Cost.** Such a shard finishes only while every shard has a leader. While the clocks disagree, each delays the writes of the range's valid admin tokens by about 100 ms. A store of an earlier release lacks the call, and is skipped.
+
+### Between the step and the job's end
+
+**Open.** A write can still commit in that interval (`TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken`, expected to fail), as it can between a revocation's commit and its return.
+
+**Failed attempt.** The leader fenced each step's account as it evaluated the step. That passes the marked test, which has one shard, but a fence is local to its store. On processes, with the write's shard led by another store,
+writes committed 164 to 206 ms after the step in 3 of 3 runs, and with one leader for both in 0 of 3. It is undone. A fix needs every shard to hold the account's writes from before the step until after it.
+That hold must survive a change of leader, so it needs a new row, and it would stop the account's valid tokens whenever the job stalls. It was not built.
