@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/token"
@@ -69,6 +72,42 @@ func TestClockStepMovesNeitherCommitTimeNorExpiry(t *testing.T) {
 				}
 			}
 			load.finish("a1")
+		})
+	}
+}
+
+// Each request follows the step at once, so that it usually precedes the next probes.
+func TestTokenThatExpiresWithinAStepOfAllClocksIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	for name, isAccepted := range map[string]func(*testCluster, *grpc.ClientConn, client.WriteResult) bool{
+		"check": func(c *testCluster, connection *grpc.ClientConn, issued client.WriteResult) bool {
+			response, _ := sendCheck(c.ctx, connection, issued.Token)
+			return response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID
+		},
+		"read": func(c *testCluster, connection *grpc.ClientConn, issued client.WriteResult) bool {
+			record, _ := tessalyv1.NewRegistryServiceClient(connection).GetToken(c.ctx, &tessalyv1.GetTokenRequest{TokenId: issued.TokenID})
+			return record.GetState() == tessalyv1.RecordState_RECORD_STATE_ACTIVE
+		},
+		"rotation": func(c *testCluster, connection *grpc.ClientConn, issued client.WriteResult) bool {
+			_, err := tessalyv1.NewRegistryServiceClient(connection).RotateToken(c.ctx, &tessalyv1.RotateTokenRequest{TokenId: issued.TokenID, Ttl: durationpb.New(day)})
+			return err == nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{ShardCount: 1})
+			c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+			issuance, connection := client.IssueToken{Account: ledgerAccount, TTL: 30 * time.Minute}, c.dialGateway("a1")
+			issued := c.commitWrite(issuance)
+			c.waitUntil(func() error {
+				return expectTrue(isAccepted(c, connection, c.commitWrite(issuance)), "a token is not accepted before the step")
+			})
+			// The clocks step one after another, so the others may outvote a node's first step. They cannot outvote both.
+			for _, offset := range []time.Duration{time.Hour, 2 * time.Hour} {
+				for _, name := range c.listGateways() {
+					require.NoError(t, c.SetClockOffset(c.ctx, name, offset))
+				}
+			}
+			require.False(t, isAccepted(c, connection, issued), "a token is accepted after its expiry")
 		})
 	}
 }

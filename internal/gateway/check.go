@@ -42,7 +42,7 @@ type check struct {
 // begin prepares the check for tokens that were received before arrival. sendTime is the caller's, or zero.
 func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshness.Instant, sendTime int64) {
 	c.gateway, c.access, c.arrival, c.sendTime = gateway, access, arrival, sendTime
-	c.arrivalTime, _ = gateway.correctTime(arrival)
+	c.arrivalTime = gateway.options.MajorityTime.CorrectForExpiry(arrival.Wall, arrival.Monotonic)
 	if gateway.options.TrustOwnClock && sendTime == 0 {
 		c.sendTime = c.arrival.Wall
 	}

@@ -94,7 +94,7 @@ func (r *admittedRead) readShard(ctx context.Context, target *shard, request *no
 			return nil, err
 		}
 	}
-	now := target.boundTime(g.options.MajorityTime.Read())
+	now := target.boundTime(g.options.MajorityTime.ReadForExpiry())
 	request.Now = now.Earliest
 	response, err := r.fetchWithinBudget(request, func() (*nodepb.ReadResponse, error) { return g.readAnyReplica(ctx, target, request) })
 	if err != nil {

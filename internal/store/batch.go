@@ -76,6 +76,8 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if version, epoch := request.GetArrivalTopologyVersion(), s.options.Topology.GetShardEpoch(request.GetShard()); version != 0 && version < epoch {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway at topology_version=%d, before the recovery with epoch=%d", version, epoch)
 				}
+				// This applies to expiries, and not to the entry: one wrong clock must not dispute a commit time.
+				environment.ClockUncertainty += s.options.MajorityTime.MeasureUncomparedStep()
 				// The gateway checks the credential again, and repeats the call.
 				if s.isAuthorizationStale(request, receiveTime) || environment.MayAdminTokenBeExpired(request.GetPrincipal().GetName()) {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago, or the store's deny list has it")

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -96,19 +97,25 @@ func sortBounds(intervals []Interval) (earliest, latest []int64) {
 }
 
 // Majority is the time by the clocks of the majority of the zones. It advances with the monotonic clock, so a step of
-// this node's wall clock never moves it. It is safe for concurrent use, and only Wait blocks.
+// this node's wall clock moves only the upper bound for expiry. It is safe for concurrent use, and only Wait blocks.
 type Majority struct {
 	clock  *Clock
 	origin atomic.Pointer[Interval]
 	// likelyOrigin is the part of origin that most of the evidence supports.
 	likelyOrigin atomic.Pointer[Interval]
+	// comparedOrigin is the origin of this node's wall clock when it was last compared with the others.
+	comparedOrigin atomic.Int64
 	// known is closed by the first SetOrigin.
 	known    chan struct{}
 	isAgreed atomic.Bool
 }
 
 // NewMajority returns a time that is unknown until SetOrigin is called.
-func NewMajority(clock *Clock) *Majority { return &Majority{clock: clock, known: make(chan struct{})} }
+func NewMajority(clock *Clock) *Majority {
+	m := &Majority{clock: clock, known: make(chan struct{})}
+	m.comparedOrigin.Store(math.MaxInt64)
+	return m
+}
 
 // SetOrigin replaces the bounds of the majority's wall time minus the monotonic time.
 func (m *Majority) SetOrigin(origin Interval) { m.SetOrigins(origin, origin) }
@@ -120,6 +127,9 @@ func (m *Majority) SetOrigins(origin, likely Interval) {
 		close(m.known)
 	}
 }
+
+// SetComparedOrigin records the origin that this node's wall clock had before the probes behind the last SetOrigins.
+func (m *Majority) SetComparedOrigin(origin int64) { m.comparedOrigin.Store(origin) }
 
 // IsKnown reports whether the clocks of two zones have ever been compared. Until then the methods trust the wall clock.
 func (m *Majority) IsKnown() bool { return m.origin.Load() != nil }
@@ -158,6 +168,33 @@ func (m *Majority) ReadForWrites() Interval {
 // every time that the other clocks allow; both bounds are then the wall time.
 func (m *Majority) Correct(wall int64, monotonic time.Duration) (bounds Interval, isConfirmed bool) {
 	return correctReading(m.origin.Load(), wall, monotonic)
+}
+
+// ReadForExpiry is CorrectForExpiry for the current time.
+func (m *Majority) ReadForExpiry() Interval {
+	return m.CorrectForExpiry(m.clock.UnixNano(), m.clock.Monotonic())
+}
+
+// CorrectForExpiry is Correct, but extends to a wall time that has stepped forward since the clocks were last compared.
+// Until they are compared again, all of them may have taken that step, as after a pause of the machines.
+func (m *Majority) CorrectForExpiry(wall int64, monotonic time.Duration) Interval {
+	bounds, step := m.correctWithStep(wall, monotonic)
+	return Interval{bounds.Earliest, bounds.Latest + int64(step)}
+}
+
+// MeasureUncomparedStep returns how far the upper bound of ReadForExpiry exceeds that of Read.
+func (m *Majority) MeasureUncomparedStep() time.Duration {
+	_, step := m.correctWithStep(m.clock.UnixNano(), m.clock.Monotonic())
+	return step
+}
+
+func (m *Majority) correctWithStep(wall int64, monotonic time.Duration) (bounds Interval, step time.Duration) {
+	// comparedOrigin is loaded first, so that the bounds are at least as new.
+	hasStepped := wall-int64(monotonic+MaxSkew) > m.comparedOrigin.Load()
+	if bounds, _ = m.Correct(wall, monotonic); hasStepped {
+		step = time.Duration(max(wall-bounds.Latest, 0))
+	}
+	return bounds, step
 }
 
 func correctReading(origin *Interval, wall int64, monotonic time.Duration) (bounds Interval, isConfirmed bool) {

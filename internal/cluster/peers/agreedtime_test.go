@@ -82,7 +82,7 @@ func (c *monitorCluster) sendProbe(source *Monitor, target string) {
 	for {
 		sent, report := source.options.Clock.Monotonic(), &nodepb.ProbeResponse{Node: &nodepb.Node{Zone: target, StoreId: 1}}
 		if c.running[target] == nil {
-			source.recordProbe(target, sent, nil, errors.New("unreachable"))
+			c.failProbes(source, target)
 			return
 		}
 		c.running[target].DescribeClocks(report)
@@ -91,7 +91,7 @@ func (c *monitorCluster) sendProbe(source *Monitor, target string) {
 				*reported += int64(c.drifts[target] - c.drifts[source.options.Name])
 			}
 		}
-		if source.recordProbe(target, sent, report, nil); source.options.Clock.Monotonic()-sent < time.Millisecond {
+		if source.recordProbe(target, sent, source.options.Clock.ReadOrigin(), report, nil); source.options.Clock.Monotonic()-sent < time.Millisecond {
 			return
 		}
 	}
@@ -196,30 +196,79 @@ func TestTwoZonesThatDriftTogetherDoNotDecideTheTime(t *testing.T) {
 	})
 }
 
+// checkToken decides on store a about a token that expires at the system's time plus lifetime.
+func (c *monitorCluster) checkToken(lifetime time.Duration) tessalyv1.CheckResult {
+	facts := &registry.TokenFacts{
+		Exists: true, CreatedSequence: 2, Expiry: token.Expiry(time.Now().Add(lifetime).Unix()),
+		Account: registry.AccountFacts{Exists: true, CreatedSequence: 1},
+	}
+	bounds := c.running["a"].GetMajority().ReadForExpiry()
+	result, _ := registry.DecideBetween(facts, bounds.Earliest, bounds.Latest)
+	return result
+}
+
+func (c *monitorCluster) failProbes(source *Monitor, targets ...string) {
+	for _, target := range targets {
+		source.recordProbe(target, source.options.Clock.Monotonic(), source.options.Clock.ReadOrigin(), nil, errors.New("unreachable"))
+	}
+}
+
 // After a pause of the machines, each wall clock steps to the correct time, and no monotonic clock does.
 func TestExpiredTokenIsNotValidBetweenAForwardStepAndTheNextProbes(t *testing.T) {
 	const step = time.Hour
-	c := newMonitorCluster(t)
-	c.startStores(-step, zoneNames...)
-	c.exchangeProbes()
-	facts := &registry.TokenFacts{
-		Exists: true, CreatedSequence: 2, Expiry: token.Expiry(time.Now().Add(-step / 2).Unix()),
-		Account: registry.AccountFacts{Exists: true, CreatedSequence: 1},
-	}
-	checkToken := func() tessalyv1.CheckResult {
-		bounds := c.running["a"].GetMajority().Read()
-		result, _ := registry.DecideBetween(facts, bounds.Earliest, bounds.Latest)
-		return result
-	}
-	require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, checkToken(), "result before the step")
+	for name, sendProbes := range map[string]func(*monitorCluster, *Monitor){
+		"no probe":          func(*monitorCluster, *Monitor) {},
+		"only to itself":    func(c *monitorCluster, a *Monitor) { c.sendProbe(a, "a") },
+		"every probe fails": func(c *monitorCluster, a *Monitor) { c.failProbes(a, "b", "c", "b", "c", "b", "c") },
+		"one zone answers":  func(c *monitorCluster, a *Monitor) { c.failProbes(a, "c", "c"); c.sendProbe(a, "b") },
+		"a slow clock answers, and one probe fails": func(c *monitorCluster, a *Monitor) {
+			c.running["b"].options.Clock.SetOffset(-step)
+			c.sendProbe(a, "b")
+			c.failProbes(a, "c")
+		},
+		"answers from before the step arrive": func(_ *monitorCluster, a *Monitor) {
+			for name, peer := range a.Peers() {
+				a.recordProbe(name, peer.ProbedAt, peer.probedOrigin, peer.Report, nil)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMonitorCluster(t)
+			c.startStores(-step, zoneNames...)
+			c.exchangeProbes()
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, c.checkToken(-step/2), "result before the step")
 
-	for _, monitor := range c.running {
-		monitor.options.Clock.SetOffset(0)
-	}
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.NotEqual(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, checkToken(), "result after step=%s, before the next probes", step)
-	})
+			for _, monitor := range c.running {
+				monitor.options.Clock.SetOffset(0)
+			}
+			sendProbes(c, c.running["a"])
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, c.checkToken(-step/2), "result for an expiry within step=%s", step)
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, c.checkToken(step/2), "result for an expiry after step=%s", step)
 
-	c.exchangeProbes()
-	require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_INVALID, checkToken(), "result after the next probes")
+			c.stepClocks(0, zoneNames...)
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_INVALID, c.checkToken(-step/2), "result after the next probes")
+		})
+	}
+}
+
+func TestForwardStepOfOneClockRefusesTokensOnlyUntilTheNextProbes(t *testing.T) {
+	const step = time.Hour
+	for name, probeThirdZone := range map[string]func(*monitorCluster, *Monitor){
+		"the third zone answers": func(c *monitorCluster, a *Monitor) { c.sendProbe(a, "c") },
+		"the third zone is down": func(c *monitorCluster, a *Monitor) { c.failProbes(a, "c", "c") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMonitorCluster(t)
+			a := c.running["a"]
+			a.options.Clock.SetOffset(step)
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, c.checkToken(step/2), "result before the next probes")
+			require.WithinDuration(t, time.Now(), time.Unix(0, a.GetMajority().ReadForWrites().Latest), step/2)
+
+			c.sendProbe(a, "b")
+			probeThirdZone(c, a)
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, c.checkToken(step/2), "result after the next probes")
+			c.failProbes(a, "b", "c", "b", "c")
+			require.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_VALID, c.checkToken(step/2), "result after later probes have failed")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/clock"
@@ -77,6 +78,21 @@ func (m *Monitor) updateMajority(now time.Duration) {
 		m.isDisputed = bounds != likely
 		m.majority.SetOrigins(bounds, likely)
 		m.majority.SetAgreed(m.agreement.Load() != nil)
+	}
+}
+
+// updateComparedOrigin counts a step of this node's clock as compared once every store with a sample has been checked
+// since, and one of another zone has answered. It requires m.mutex, and must follow updateMajority.
+func (m *Monitor) updateComparedOrigin() {
+	origin, reachesOtherZone := int64(math.MaxInt64), false
+	for name, peer := range m.peers {
+		if zone := peer.clockSample.zone; zone != "" && name != m.options.Name {
+			origin = min(origin, peer.checkedOrigin)
+			reachesOtherZone = reachesOtherZone || peer.Report != nil && zone != m.options.Zone
+		}
+	}
+	if reachesOtherZone {
+		m.majority.SetComparedOrigin(origin)
 	}
 }
 

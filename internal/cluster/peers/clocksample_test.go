@@ -60,7 +60,7 @@ func TestMajorityTime(t *testing.T) {
 			for _, probe := range test.probes {
 				sent := ownClock.Monotonic() - probe.roundTrip
 				if probe.isFailed {
-					monitor.recordProbe(probe.name, sent, nil, errors.New("unreachable"))
+					monitor.recordProbe(probe.name, sent, ownClock.ReadOrigin(), nil, errors.New("unreachable"))
 					continue
 				}
 				report := &nodepb.ProbeResponse{Node: &nodepb.Node{Zone: probe.name[:1], StoreId: 2}, WallTime: time.Now().Add(probe.offset).UnixNano()}
@@ -68,7 +68,7 @@ func TestMajorityTime(t *testing.T) {
 					report.EarliestTime = time.Now().Add(*probe.estimate - time.Second).UnixNano()
 					report.LatestTime = report.EarliestTime + int64(2*time.Second)
 				}
-				monitor.recordProbe(probe.name, sent, report, nil)
+				monitor.recordProbe(probe.name, sent, ownClock.ReadOrigin(), report, nil)
 			}
 			// A step of the own clock moves nothing before the next probe.
 			for _, step := range []time.Duration{0, 5 * hour} {

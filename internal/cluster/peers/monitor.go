@@ -54,6 +54,8 @@ type Peer struct {
 	// checkedAt is when the last successful probe, or the first of the last two failed ones, was sent. One
 	// failure is no evidence: the first call after a pause can fail on a connection that the peer has closed.
 	checkedAt time.Duration
+	// probedOrigin and checkedOrigin are the origins of this node's wall clock at ProbedAt and checkedAt.
+	probedOrigin, checkedOrigin int64
 }
 
 // Monitor probes peers while it runs. It is safe for concurrent use.
@@ -144,12 +146,12 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 	// previous is the topology that this node held at the last probe. A peer that can reach a store usually has it by the next one.
 	var previous *nodepb.Topology
 	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
-		sent := m.options.Clock.Monotonic()
+		sent, sentOrigin := m.options.Clock.Monotonic(), m.options.Clock.ReadOrigin()
 		report, err := m.Probe(ctx, name)
 		// The provisional evidence of an unreachable store ends, since the vault reports it to the others too.
 		_ = m.options.Topology.RecordContradictions(name, report.GetContradictions()) // The next probe repeats a failed write.
 		if ctx.Err() == nil {
-			m.recordProbe(name, sent, report, err)
+			m.recordProbe(name, sent, sentOrigin, report, err)
 		}
 		if err == nil && report.TopologyVersion < previous.GetVersion() {
 			m.sendTopology(ctx, name, report)
@@ -204,7 +206,7 @@ func (m *Monitor) sendTopology(ctx context.Context, name string, report *nodepb.
 	_, _ = nodepb.NewRecoveryPeerServiceClient(connection).ReplaceTopology(ctx, request) // The next probe repeats a failed call.
 }
 
-func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.ProbeResponse, err error) {
+func (m *Monitor) recordProbe(name string, sent time.Duration, sentOrigin int64, report *nodepb.ProbeResponse, err error) {
 	now := m.options.Clock.Monotonic()
 	m.mutex.Lock()
 	peer, known := m.peers[name]
@@ -213,14 +215,16 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, report *nodepb.Pr
 		peer.Since = now
 	}
 	peer.Report, peer.checkedAt, peer.ProbedAt = nil, peer.ProbedAt, sent
+	peer.checkedOrigin, peer.probedOrigin = peer.probedOrigin, sentOrigin
 	if err == nil {
-		peer.Report, peer.checkedAt = report, sent
+		peer.Report, peer.checkedAt, peer.checkedOrigin = report, sent, sentOrigin
 		peer.clockSample.observe(report, sent, now)
 	} else if changed && m.isOutvoted(&peer.clockSample, now) {
 		peer.clockSample = clockSample{}
 	}
 	m.peers[name] = peer
 	m.updateMajority(now)
+	m.updateComparedOrigin()
 	m.updateCheckedThrough(now)
 	m.mutex.Unlock()
 
