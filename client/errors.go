@@ -42,7 +42,7 @@ type Error struct {
 	// RequestID is set for a write that was attempted. Passing it to WithRequestID repeats the write.
 	RequestID string
 
-	// cause is the error of the caller's context, if that ended the call.
+	// cause is the error of the caller's context, if that ended the call, or the rejection of a repeat.
 	cause error
 	// isShardOverloaded is set if the reason is ReasonOverloaded and concerns only one shard.
 	isShardOverloaded bool
@@ -59,7 +59,8 @@ func (e *Error) Error() string {
 	return e.Message
 }
 
-// Unwrap returns context.Canceled or context.DeadlineExceeded if a context ended the call.
+// Unwrap returns context.Canceled or context.DeadlineExceeded if a context ended the call. For a repeat whose outcome
+// is unknown because of a refusal that is not retried, it returns that refusal.
 func (e *Error) Unwrap() error { return e.cause }
 
 // ReasonOf returns the reason of an Error, or of a gRPC status from a gateway. It is zero for nil and

@@ -206,6 +206,9 @@ func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (Wr
 	failure := *cmp.Or(s.rejection, lastFailure)
 	failure.RequestID, failure.hasUnknownAttempt = identity.requestID, s.hasUnknownAttempt
 	if identity.isRepeat && failure.isRefusal() {
+		if failure.cause == nil && s.rejection != nil {
+			failure.cause = s.rejection
+		}
 		failure.Reason, failure.Message = ReasonUnavailable, "the repeat was refused, which says nothing about the first call: "+failure.Message
 	}
 	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && (s.lacksRequestID || !failure.isRecorded()) {

@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
@@ -28,6 +31,23 @@ func TestTokenCommandsWithInputAsPeopleHaveIt(t *testing.T) {
 			for secret, input := range map[string]string{"first": `"first"`, "with space": "with space", "third": "Bearer third", `'own quotes'`: `'own quotes'`} {
 				c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
 				runner.withProfile(rotatorProfile).withStdin(input+"\n").runJSON(exitSuccess, "token", "revoke", "-")
+				c.requireInvalid(secret, client.InvalidRevoked)
+			}
+		},
+		"a repeat with a generated request ID succeeds only if it revokes a token": func(c *testCluster, runner commandRunner) {
+			const secret, input = "repeated", "Bearer repeated"
+			runner = runner.withProfile(rotatorProfile).withStdin(input)
+			var operations []*tessalyv1.Operation
+			for _, text := range []string{input, secret} {
+				id, _ := token.IdentifySecret(text)
+				operations = append(operations, &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: id.String()}}})
+			}
+			runner.runJSON(exitUnavailable, "token", "revoke", "-", "--request-id", requestid.Generate(operations...))
+
+			c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
+			requestID := requestid.Generate(operations...)
+			for range 2 {
+				runner.runJSON(exitSuccess, "token", "revoke", "-", "--request-id", requestID)
 				c.requireInvalid(secret, client.InvalidRevoked)
 			}
 		},

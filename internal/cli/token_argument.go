@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -89,7 +90,10 @@ func revokeSecrets(ctx context.Context, registryClient *client.Client, digests [
 	var revoked client.WriteResult
 	for _, result := range results {
 		// A caller with a prefix is denied the text that no token has.
-		if result.Err != nil && client.ReasonOf(result.Err) != client.ReasonPermissionDenied {
+		if result.Err != nil && !isPermissionDenied(result.Err) {
+			if client.OutcomeOf(err) == client.OutcomeUnknown {
+				return revoked, err
+			}
 			return revoked, result.Err
 		} else if result.AccountUID != 0 {
 			revoked = result.WriteResult
@@ -106,4 +110,9 @@ func revokeSecrets(ctx context.Context, registryClient *client.Client, digests [
 			Message: "no token has the text on stdin as its secret, so no token was revoked; that text now checks as revoked, and can never be imported",
 		}
 	}
+}
+
+// isPermissionDenied also recognizes the denial of a repeat, which the client reports as an unknown outcome.
+func isPermissionDenied(err error) bool {
+	return client.ReasonOf(err) == client.ReasonPermissionDenied || client.ReasonOf(errors.Unwrap(err)) == client.ReasonPermissionDenied
 }
