@@ -40,7 +40,10 @@ func readDeployFile(t *testing.T, name string, replacements ...string) string {
 }
 
 // normalizedAdminPaths are in the normal form of RFC 3986, and some applications read each as a path under /admin.
-var normalizedAdminPaths = []string{"/admin/x", "/Admin/x", "/orders/..;/admin", "/;a/admin", "/%20admin", "/%09admin", "/%2561dmin", "/orders/%252E%252E/admin"}
+var normalizedAdminPaths = []string{
+	"/admin/x", "/Admin/x", "/orders/..;/admin", "/;a/admin", "/%20admin", "/%09admin", "/%2561dmin", "/orders/%252E%252E/admin",
+	"/adm%C4%B1n", "/ADM%C4%B0N/x",
+}
 
 // matchesEnvoyRoute follows the API's description of prefix, case_sensitive and safe_regex.
 func matchesEnvoyRoute(match *routev3.RouteMatch, path string) bool {

@@ -18,7 +18,7 @@ import (
 func (c *testCluster) requireUnambiguousPaths(user protocolCaller, secret string) {
 	for _, target := range slices.Concat(normalizedAdminPaths, []string{
 		"/%2Fadmin/x", "/orders/..%2fadmin/x", `/orders\..\admin/x`, "/orders%5C..%5Cadmin/x", `/\admin`, "http://host/Admin", "/%25%36%31dmin",
-		"x:admin/x", "x:http://host/admin/x",
+		"x:admin/x", "x:http://host/admin/x", "/adm\u0131n", "/%61dm%c4%b0n",
 	}) {
 		assert.Contains(c.t, []int{http.StatusBadRequest, http.StatusForbidden}, user.sendRawTarget(target, secret).statusCode, target)
 	}
@@ -28,7 +28,7 @@ func (c *testCluster) requireUnambiguousPaths(user protocolCaller, secret string
 			assert.Equal(c.t, expected, response.header.Get(requestTargetHeader), target)
 		}
 	}
-	for _, target := range []string{"/orders/a%20b", "/orders/50%25", "/orders;version=2", "/.well-known/a..b/", "/caf%C3%A9", "/orders?next=//x/../%2F%252F%0A"} {
+	for _, target := range []string{"/orders/a%20b", "/orders/50%25", "/orders;version=2", "/.well-known/a..b/", "/caf%C3%A9", "/yard%C4%B1m", "/orders?next=//x/../%2F%252F%0A"} {
 		assert.Equal(c.t, http.StatusOK, user.sendRawTarget(target, secret).statusCode, target)
 	}
 }

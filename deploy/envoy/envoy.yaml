@@ -28,6 +28,9 @@ static_resources:
                           direct_response: {status: 400}
                         - match: {safe_regex: {regex: '(?i).*%([01]|25[2-7])[0-9a-f].*'}}
                           direct_response: {status: 400}
+                        # An application that ignores letter case by Unicode rules may read U+0130 and U+0131 as "i".
+                        - match: {safe_regex: {regex: '(?i)/adm%c4%b[01]n.*'}}
+                          direct_response: {status: 400}
                         # Many applications ignore letter case.
                         - match: {prefix: /admin, case_sensitive: false}
                           route: {cluster: application}

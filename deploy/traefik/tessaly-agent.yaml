@@ -6,14 +6,16 @@ http:
       middlewares: [tessaly, remove-token]
       service: application
     administration:
-      # Many applications ignore letter case.
+      # Many applications ignore letter case. The longest rule applies, and PathPrefix(`/admin/db`) is shorter
+      # than this one, so write that as PathRegexp(`(?i)^/admin/db`).
       rule: PathRegexp(`(?i)^/admin`)
       middlewares: [tessaly-admin, remove-token]
       service: application
     # The application must not read the path as another route than Traefik does. So these are refused: an encoded slash, a backslash,
     # a control character, a character that is encoded twice, and a segment that is empty, "." or "..", also before a ";" or a space.
+    # So is /admin with U+0130 or U+0131, which an application that ignores letter case by Unicode rules may read as "i".
     ambiguous-path:
-      rule: 'PathRegexp(`(?i)%2f|%5c|[\\\x00-\x1f]|%([01]|25[2-7])[0-9a-f]|/\.{0,2}(/|;|%3b|\x20|%20)|/\.\.?$`)'
+      rule: 'PathRegexp(`(?i)%2f|%5c|[\\\x00-\x1f]|%([01]|25[2-7])[0-9a-f]|/\.{0,2}(/|;|%3b|\x20|%20)|/\.\.?$|^/adm([\x{130}\x{131}]|%c4%b[01])n`)'
       priority: 1000000
       middlewares: [refuse]
       service: application
