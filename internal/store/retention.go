@@ -200,14 +200,19 @@ func (r *replica) removeSavedEntries() error {
 	return errors.Join(saved.removeFiles(r.shard, func(savedFile) bool { return true }), durable.SyncDirectory(saved.fs, saved.directory))
 }
 
-// advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.
-func (s *Store) advanceTruncationLimits() {
+// updateBacklogBudget also records the free space.
+func (s *Store) updateBacklogBudget() {
 	budgetBytes, err := s.computeBacklogBudget(s.host.Status().LogBytes + s.savedLog.countBytes())
 	if err != nil {
 		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
 		budgetBytes = s.options.BacklogBudgetBytes
 	}
 	s.backlogBudgetBytes.Store(budgetBytes)
+}
+
+// advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.
+func (s *Store) advanceTruncationLimits() {
+	s.updateBacklogBudget()
 	for _, shard := range s.savedLog.listShards() {
 		if err := s.trimSavedEntries(shard); err != nil {
 			s.options.Logger.Error("saved entries were not removed", "shard", shard, "error", err)

@@ -124,13 +124,14 @@ func Open(options Options) (*Store, error) {
 		copyReports:     copyReports{startTime: options.Clock.Monotonic()},
 		replicas:        make(map[uint32]*replica),
 	}
-	s.backlogBudgetBytes.Store(options.BacklogBudgetBytes)
 	s.freeBytes.Store(math.MaxInt64)
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	if err := s.openHost(); err != nil {
 		s.stop(err)
 		return nil, errors.Join(fmt.Errorf("open store: data_directory=%s: %w", options.DataDirectory, err), db.Close())
 	}
+	// The first probes must not report a low disk as free.
+	s.updateBacklogBudget()
 	s.hub = follow.NewHub(follow.Options{
 		Lease:             options.Lease,
 		Clock:             options.Clock,

@@ -56,3 +56,17 @@ func TestFullDiskIsReportedWhileAWriteIsStalled(t *testing.T) {
 	require.ErrorIs(t, <-runResult, syscall.ENOSPC)
 	_ = store.Close() // Its flush may report the earlier failure.
 }
+
+func TestStoreKnowsItsFreeSpaceBeforeItRuns(t *testing.T) {
+	t.Parallel()
+	options := (&testNode{cluster: &testCluster{t: t}, name: "store-0", fs: vfs.NewMem()}).buildOptions()
+	options.Metrics, options.FS, options.ReserveBytes = nil, nearlyFullDisk{options.FS}, 10<<30
+	store, err := Open(options)
+	require.NoError(t, err)
+	isLow := store.IsLowOnSpace()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, store.Run(ctx))
+	require.True(t, isLow)
+}

@@ -24,7 +24,7 @@ func newSpaceShortage(previous *spaceShortage, view *clusterView, replicas []mul
 			shortage.stores[storeID] = store
 		} else if previous != nil && previous.stores[storeID].hasReport {
 			last := previous.stores[storeID]
-			last.unreachableFor = store.unreachableFor
+			last.unreachableFor = max(last.unreachableFor, store.unreachableFor)
 			shortage.stores[storeID] = last
 		}
 	}

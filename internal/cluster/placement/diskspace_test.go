@@ -24,6 +24,8 @@ func TestSpaceShortageFollowsTheVotersLastReports(t *testing.T) {
 		{name: "their reports are outdated", stores: map[uint64]storeView{1: free, 2: {}, 3: {}}, isShort: true},
 		{name: "one is low", stores: map[uint64]storeView{1: free, 2: low, 3: free}},
 		{name: "every report is outdated", stores: map[uint64]storeView{1: {}, 2: {}, 3: {}}},
+		{name: "another is unreachable", stores: map[uint64]storeView{1: free, 2: low, 3: {unreachableFor: time.Second}}, isShort: true},
+		{name: "its failed probe is outdated", stores: map[uint64]storeView{1: free, 2: low, 3: {}}, isShort: true},
 		{
 			name: "a move has not replaced a low voter yet", stores: map[uint64]storeView{1: free, 2: low, 3: free, 4: low},
 			voters: multiraft.Configuration{Voters: []uint64{1, 2, 4}}, isShort: true,
