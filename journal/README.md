@@ -24,6 +24,8 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The acceptance took an older vault's silence for agreement](bug-acceptance-trusted-older-vault.md)
 - [The acceptance used the operator's clock](bug-acceptance-used-operator-clock.md)
 - [Updates of a busy account stalled a gateway](bug-account-updates-stall-gateway.md)
+- [The admin route overrides a prefix route below it](bug-admin-route-overrides-prefix-routes.md)
+- [Unrelated admin tokens shared one history quota](bug-admin-tokens-shared-one-history-quota.md)
 - [An agent accepted a credential that can write](bug-agent-accepted-a-credential-that-can-write.md)
 - [The agent and a gateway disagreed on a secret that is not UTF-8](bug-agent-differs-for-a-secret-that-is-not-utf-8.md)
 - [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
@@ -75,7 +77,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
-- [An expired token is valid after the clocks step forward](bug-expired-token-valid-after-a-clock-step.md)
+- [An expired token was valid after the clocks stepped forward](bug-expired-token-valid-after-a-clock-step.md)
 - [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
 - [A finished restore was open again after a recovery](bug-finished-restore-reopened.md)
@@ -117,6 +119,8 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
 - [A native token that was revoked by its SHA-256 stayed valid](bug-native-token-revoked-by-digest.md)
 - [A cluster that was bootstrapped again is stopped by the former one's recovery](bug-new-cluster-is-stopped-by-a-former-recovery.md)
+- [New fields in JSON responses had no upgrade step](bug-new-json-fields-lacked-an-upgrade-step.md)
+- [The refusal of a secret with a line break had no upgrade step](bug-oauth-line-break-lacked-an-upgrade-step.md)
 - [An OAuth revocation of a saved token succeeded without effect](bug-oauth-revocation-without-effect.md)
 - [Old addresses after a replacement or a change of address](bug-old-addresses-after-replacement.md)
 - [An older disk resumed with a voter that had joined later](bug-older-disk-with-new-voter.md)
@@ -173,6 +177,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A repeated image lost its rows during a verification](bug-repeated-image-hid-its-rows.md)
 - [A repeated issuance escaped the revocation of its account's tokens](bug-repeated-issuance-escaped-revocation.md)
 - [A repeated recovery call took a re-forming shard for a lost one](bug-repeated-recovery-call-saw-no-state.md)
+- [The repeat of a revocation stayed unknown after it had revoked the token](bug-repeated-revocation-stayed-unknown.md)
 - [Repeats of a withdrawal starved an admin token that was valid again](bug-repeated-withdrawal-starves-admin-token.md)
 - [A replaced machine sent nothing to its replacement](bug-replaced-machine-missed-its-replacement.md)
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
@@ -180,6 +185,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
+- [A restarted store reported its full disk as free](bug-restarted-store-reported-free-space.md)
 - [A reboot left no seal after a voter's restart](bug-restarted-voter-counted-as-stopping.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
 - [One restore did not recreate a revoked token's record](bug-restore-lacked-a-revoked-token.md)
@@ -234,10 +240,12 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
+- [Unicode letter case bypassed the admin scope](bug-unicode-case-bypassed-the-admin-scope.md)
 - [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)
 - [An unreadable approval stopped a vault node's start](bug-unreadable-approval-stopped-the-vault.md)
 - [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
 - [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
+- [A request ID that was never used was refused as reused](bug-unused-request-id-is-refused-as-reused.md)
 - [A replica that could not be verified blocked its store's drain](bug-unverified-replica-blocked-a-drain.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)

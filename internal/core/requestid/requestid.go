@@ -92,11 +92,10 @@ func decodeID(requestID string) []byte {
 }
 
 // IsGeneratedForOthers reports whether requestID is a result of AddTag for other records than those of operations. Without a
-// marker or a tag, it could be an ID of the second release's client, which has random bits in place of the hash.
+// marker, it could be a caller's ID, or one of the second release's client, which has random bits in place of the hash.
 func IsGeneratedForOthers(requestID string, operations ...*tessalyv1.Operation) bool {
 	id, tag, _ := strings.Cut(requestID, tagSeparator)
-	// A caller's hexadecimal ID decodes too.
-	hasTag := len(tag) == TagLength && strings.Trim(id, "0123456789ABCDEF") != "" && IsGenerated(id)
+	hasTag := len(tag) == TagLength && hasMarker(id, taggedMarker)
 	return (hasTag || hasMarker(requestID, untaggedMarker)) && !IsGeneratedFor(id, operations...)
 }
 

@@ -23,12 +23,14 @@ func TestGeneratedIDIsBoundToItsRecords(t *testing.T) {
 	require.False(t, IsGeneratedFor(id, revokePrefix))
 	require.False(t, IsGeneratedFor("chosen", revokeAccount("a")))
 
-	// The client of the third release adds a tag without a marker.
-	for _, generated := range []string{AddTag(id, testTag), AddTag(id, ""), AddTag(RemoveTime(id), testTag), AddTag(RemoveTime(id), ""), id + "." + testTag} {
+	for _, generated := range []string{AddTag(id, testTag), AddTag(id, ""), AddTag(RemoveTime(id), testTag), AddTag(RemoveTime(id), "")} {
 		require.False(t, IsGeneratedForOthers(generated, revokeAccount("a")), "request_id=%s", generated)
 		require.True(t, IsGeneratedForOthers(generated, revokeAccount("b")), "request_id=%s", generated)
 	}
-	for _, chosen := range []string{id, id + ".retry", AddTag(id, "") + ".2", AddTag(id, "") + "-2", AddTag("chosen", ""), "0123456789ABCDEF0123456789ABCDEF.20270101", "chosen."} {
+	for _, chosen := range []string{
+		id, id + ".retry", id + ".rollback", AddTag(id, "") + ".2", AddTag(id, "") + "-2", AddTag(id, "") + ".rollback", AddTag("chosen", ""),
+		"0123456789ABCDEF0123456789ABCDEF.20270101", "ORDER000000000000000000000012345.20270109", "chosen.",
+	} {
 		require.False(t, IsGeneratedForOthers(chosen, revokeAccount("b")), "request_id=%s", chosen)
 	}
 }
