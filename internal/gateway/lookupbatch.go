@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -121,7 +124,11 @@ func (s *session) callFindRequestID(request *nodepb.FindRequestIDRequest) *nodep
 			cancel()
 		}
 	}).Stop()
-	response, _ := client.FindRequestID(ctx, request) // A write does not depend on the stores of other shards.
+	response, err := client.FindRequestID(ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		// The store is not upgraded yet, and a repeat would get no other answer.
+		return new(nodepb.FindRequestIDResponse)
+	}
 	return response
 }
 

@@ -71,7 +71,7 @@ func (c *writeCall) checkRequestID() error {
 	return c.reserveRequestID()
 }
 
-// reserveRequestID succeeds if no store that answers has the ID for another request, so of two requests that reach a common
+// reserveRequestID succeeds if a store answers, and none that does has the ID for another request, so of two requests that reach a common
 // store at most one proceeds. A reservation alone rejects nothing, since its request may still be refused.
 func (c *writeCall) reserveRequestID() error {
 	lookup := c.buildLookup(c.fingerprint)
@@ -79,11 +79,13 @@ func (c *writeCall) reserveRequestID() error {
 	c.idReservation.release()
 	for delay := minReservationDelay; ; delay *= 2 {
 		found := c.lookUpRequestID(lookup)
-		if c.idReservation = (requestIDReservation{lookup, found.stores}); !found.isReused && !found.isContended {
+		if c.idReservation = (requestIDReservation{lookup, found.stores}); found.isAnswered && !found.isReused && !found.isContended {
 			return nil
 		}
 		if c.idReservation.release(); found.isReused {
 			return registry.NewRequestIDReusedError(c.requestID)
+		} else if !found.isAnswered {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "no store has answered this gateway's look-up of request_id=%q", c.requestID)
 		} else if delay > maxReservationDelay || !wakeup.Sleep(c.ctx, rand.N(delay)) {
 			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "request_id=%q is in use by a different request, whose outcome is not known yet", c.requestID)
 		}
@@ -101,17 +103,42 @@ func (c *writeCall) findOtherFingerprint(fingerprint uint64) bool {
 
 // lookupResult combines the stores' answers to one look-up.
 type lookupResult struct {
-	isReused, isContended bool
+	isAnswered, isReused, isContended bool
+	// isSearched is indexed by shard, and is set once a store has answered for that shard.
+	isSearched []bool
 	// unresolvedSecrets is that of the row which has set isReused.
 	unresolvedSecrets []byte
 	// stores has an element for each time that a store was asked.
 	stores []*session
 }
 
-// lookUpRequestID asks every responsive store, and then the other replicas of the shards of those that have not answered. It
-// disregards the remaining failures, so that a write depends only on its own shards.
-func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) (result lookupResult) {
-	shards, shardsByStore := c.gateway.getShards(), make(map[uint64][]uint32)
+// lookUpRequestID repeats searchShards until every shard is searched, because all stores seem silent after a pause or a start of
+// the gateway. It waits for the first answer as long as a write waits for a leader. silenceTimeout after that it disregards the
+// remaining shards, so that a write depends only on its own.
+func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) lookupResult {
+	shards, deadline := c.gateway.getShards(), time.Now().Add(leaderTimeout)
+	result := lookupResult{isSearched: make([]bool, len(shards))}
+	mayFindLeader := func(target *shard) bool {
+		_, _, isCutOff := target.findLeader(c.gateway.readClocks())
+		return !isCutOff
+	}
+	for {
+		wasAnswered := result.isAnswered
+		if c.searchShards(lookup, shards, &result); result.isReused || result.isContended || !slices.Contains(result.isSearched, false) {
+			return result
+		}
+		if result.isAnswered && !wasAnswered {
+			deadline = time.Now().Add(silenceTimeout)
+		}
+		if time.Now().After(deadline) || !result.isAnswered && !slices.ContainsFunc(shards, mayFindLeader) || !wakeup.Sleep(c.ctx, leaderRetryInterval) {
+			return result
+		}
+	}
+}
+
+// searchShards asks every responsive store, and then the other replicas of the shards of those that have not answered.
+func (c *writeCall) searchShards(lookup *nodepb.RequestLookup, shards []*shard, result *lookupResult) {
+	shardsByStore := make(map[uint64][]uint32)
 	for storeID, store := range c.gateway.getSessions() {
 		if store.mayAnswerLookups() {
 			shardsByStore[storeID] = nil
@@ -122,7 +149,7 @@ func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) (result lookup
 			shardsByStore[replica.storeID] = append(shardsByStore[replica.storeID], target.number)
 		}
 	}
-	failedStores, remaining := c.askStores(lookup, shardsByStore, &result), make(map[uint64][]uint32)
+	failedStores, remaining := c.askStores(lookup, shardsByStore, result), make(map[uint64][]uint32)
 	for _, storeID := range failedStores {
 		for _, number := range shardsByStore[storeID] {
 			for _, replica := range c.gateway.listReplicas(shards[number]) {
@@ -133,9 +160,8 @@ func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) (result lookup
 		}
 	}
 	if len(remaining) > 0 {
-		c.askStores(lookup, remaining, &result)
+		c.askStores(lookup, remaining, result)
 	}
-	return result
 }
 
 // askStores adds the answers to result, and returns the IDs of the stores that gave none.
@@ -151,6 +177,11 @@ func (c *writeCall) askStores(lookup *nodepb.RequestLookup, shardsByStore map[ui
 	for storeID, pending := range queued {
 		if !pending.waitForResult(ctx, result) {
 			failedStores = append(failedStores, storeID)
+			continue
+		}
+		result.isAnswered = true
+		for _, number := range shardsByStore[storeID] {
+			result.isSearched[number] = true
 		}
 	}
 	return failedStores
