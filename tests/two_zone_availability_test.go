@@ -160,6 +160,14 @@ func TestTrustingDisksAfterACrashDuringAnOutageNeedsNoFlag(t *testing.T) {
 	c.createAccountWithToken(ledgerAccount)
 }
 
+func (c *restoreCluster) waitUntilDryRunReportsSeals(args ...string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		output, err := c.liveRunner.buildCommand(append(args, "--dry-run")...).Output()
+		return expectTrue(err == nil && strings.Contains(string(output), "hold seals"), "output=%s error=%v, expected a plan with the refusal", output, err)
+	})
+}
+
 func TestForcedRecoveryWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	c.waitUntilAbleToSeal()
@@ -172,6 +180,7 @@ func TestForcedRecoveryWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 		require.Error(t, err)
 		return expectTrue(strings.Contains(string(output), "hold seals"), "output=%s, expected the witness", output)
 	})
+	c.waitUntilDryRunReportsSeals("recovery", "force")
 	c.waitUntil(func() error {
 		return c.liveRunner.buildCommand("--yes", "recovery", "force", "--witness-stopped").Run()
 	})
@@ -187,6 +196,7 @@ func TestTrustingDisksWithoutTheWitnessOfASealNeedsAFlag(t *testing.T) {
 	c.trustDisks(running, "--dry-run")
 	_, stderr := c.liveRunner.runText(exitFailure, "--timeout", "1m", "--yes", "cluster", "trust-disk")
 	require.Contains(t, stderr, "the unreachable stores [b1] hold seals")
+	c.waitUntilDryRunReportsSeals("cluster", "trust-disk")
 	c.trustDisks(running)
 	c.createAccountWithToken(ledgerAccount)
 }

@@ -25,6 +25,7 @@ type trustDiskOutput struct {
 	UnreachableNodes []string             `json:"unreachable_nodes"`
 	VaultUnknown     bool                 `json:"vault_unknown"`
 	Problems         []string             `json:"problems"`
+	WitnessRefusal   string               `json:"witness_refusal,omitempty"`
 }
 
 type trustedShardOutput struct {
@@ -63,6 +64,13 @@ func addWitnessFlag(command *cobra.Command, isStopped *bool) {
 	command.Flags().BoolVar(isStopped, "witness-stopped", false, "continue without an unreachable store that may hold a seal, whose process has ended")
 }
 
+func describeStepAfterDryRun(witnessRefusal string) string {
+	if witnessRefusal != "" {
+		return "without --dry-run the command is refused: " + witnessRefusal
+	}
+	return "repeat the command without --dry-run"
+}
+
 // describeRequiredStops returns the start of the question that confirms a new epoch.
 func describeRequiredStops(unreachableNodes []string) string {
 	if len(unreachableNodes) == 0 {
@@ -94,7 +102,7 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 		return err
 	}
 	// A call that the client has repeated finds no waiting group.
-	if result.Started = true; len(started.Groups) > 0 {
+	if result.Started, result.WitnessRefusal = true, ""; len(started.Groups) > 0 {
 		result = newTrustDiskOutput(started, true)
 	}
 	if !result.awaitsVault() {
@@ -122,7 +130,7 @@ func planTrust(ctx context.Context, cluster tessalyv1.ClusterServiceClient, requ
 func newTrustDiskOutput(response *tessalyv1.ForceVerificationResponse, isStarted bool) trustDiskOutput {
 	return trustDiskOutput{
 		Started: isStarted, Groups: append([]uint32{}, response.Groups...), UnreachableNodes: replaceNil(response.UnreachableNodes), VaultUnknown: response.VaultUnknown,
-		Problems: replaceNil(response.Problems),
+		Problems: replaceNil(response.Problems), WitnessRefusal: response.WitnessRefusal,
 		Shards: convertAll(response.Shards, func(shard *tessalyv1.TrustedShard) trustedShardOutput {
 			return trustedShardOutput{shard.Shard, shard.Source, replaceNil(shard.ContradictedBy), shard.AwaitsVault}
 		}),
@@ -158,7 +166,7 @@ func (o trustDiskOutput) printText(output io.Writer) {
 		fields = append(fields, field{"stays down", problem})
 	}
 	if !o.Started {
-		fields = append(fields, field{"next", "repeat the command without --dry-run"})
+		fields = append(fields, field{"next", describeStepAfterDryRun(o.WitnessRefusal)})
 	} else {
 		if o.awaitsVault() {
 			fields = append(fields, field{"next", "a vault operator runs 'tessaly recovery approve'"})

@@ -51,6 +51,7 @@ type recoveryPlanOutput struct {
 	MetadataLost     bool              `json:"metadata_lost"`
 	UnreachableNodes []string          `json:"unreachable_nodes"`
 	AwaitsVault      bool              `json:"awaits_vault"`
+	WitnessRefusal   string            `json:"witness_refusal,omitempty"`
 }
 
 type lostShardOutput struct {
@@ -121,7 +122,9 @@ func runRecoveryStart(ctx context.Context, app *application, request *tessalyv1.
 			Started: !isDryRun, MetadataLost: plan.MetadataLost, UnreachableNodes: replaceNil(plan.UnreachableNodes), AwaitsVault: plan.AwaitsVault,
 			Shards: convertAll(plan.Shards, func(lost *tessalyv1.LostShard) lostShardOutput { return lostShardOutput{lost.Shard, lost.Survivor} }),
 		}
-		if !isDryRun {
+		if isDryRun {
+			result.WitnessRefusal = plan.WitnessRefusal
+		} else {
 			request.ValidateOnly, request.ConfirmedShards = false, convertAll(plan.Shards, (*tessalyv1.LostShard).GetShard)
 			request.PlanTopologyVersion = plan.TopologyVersion
 			if err := app.confirm(ctx, "%sAbandon the history of shards %v on the lost stores (unreachable now: %s)? Acknowledged writes may be lost.",
@@ -142,7 +145,7 @@ func (o recoveryPlanOutput) printText(output io.Writer) {
 	}))
 	next := "tessaly recovery status --wait"
 	if !o.Started {
-		next = "repeat the command without --dry-run"
+		next = describeStepAfterDryRun(o.WitnessRefusal)
 	} else if o.AwaitsVault {
 		next = "a vault operator runs 'tessaly recovery approve'"
 	}

@@ -1362,8 +1362,10 @@ type ForceVerificationResponse struct {
 	Problems []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The version of the topology before the call.
 	TopologyVersion *uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With validate_only: the error that the same call would return without it, because an unreachable store may hold a seal.
+	WitnessRefusal string `protobuf:"bytes,7,opt,name=witness_refusal,json=witnessRefusal,proto3" json:"witness_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForceVerificationResponse) Reset() {
@@ -1436,6 +1438,13 @@ func (x *ForceVerificationResponse) GetTopologyVersion() uint64 {
 		return *x.TopologyVersion
 	}
 	return 0
+}
+
+func (x *ForceVerificationResponse) GetWitnessRefusal() string {
+	if x != nil {
+		return x.WitnessRefusal
+	}
+	return ""
 }
 
 type TrustedShard struct {
@@ -1626,14 +1635,15 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\x12'\n" +
 	"\x0fwitness_stopped\x18\a \x01(\bR\x0ewitnessStopped\x127\n" +
 	"\x15plan_topology_version\x18\b \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01B\x18\n" +
-	"\x16_plan_topology_version\"\x98\x02\n" +
+	"\x16_plan_topology_version\"\xc1\x02\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12#\n" +
 	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12.\n" +
-	"\x10topology_version\x18\x06 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01B\x13\n" +
+	"\x10topology_version\x18\x06 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01\x12'\n" +
+	"\x0fwitness_refusal\x18\a \x01(\tR\x0ewitnessRefusalB\x13\n" +
 	"\x11_topology_version\"\x88\x01\n" +
 	"\fTrustedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

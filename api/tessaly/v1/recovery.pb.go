@@ -190,8 +190,10 @@ type RecoveryPlan struct {
 	AwaitsVault bool `protobuf:"varint,4,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	// The version of the topology before the call. It is zero in a rebuild.
 	TopologyVersion *uint64 `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With validate_only: the error that the same call would return without it, because an unreachable store may hold a seal.
+	WitnessRefusal string `protobuf:"bytes,6,opt,name=witness_refusal,json=witnessRefusal,proto3" json:"witness_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -257,6 +259,13 @@ func (x *RecoveryPlan) GetTopologyVersion() uint64 {
 		return *x.TopologyVersion
 	}
 	return 0
+}
+
+func (x *RecoveryPlan) GetWitnessRefusal() string {
+	if x != nil {
+		return x.WitnessRefusal
+	}
+	return ""
 }
 
 type LostShard struct {
@@ -620,13 +629,14 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\rNewNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x18\n" +
-	"\x16_plan_topology_version\"\xf7\x01\n" +
+	"\x16_plan_topology_version\"\xa0\x02\n" +
 	"\fRecoveryPlan\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.tessaly.v1.LostShardR\x06shards\x12#\n" +
 	"\rmetadata_lost\x18\x02 \x01(\bR\fmetadataLost\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12!\n" +
 	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault\x12.\n" +
-	"\x10topology_version\x18\x05 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01B\x13\n" +
+	"\x10topology_version\x18\x05 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01\x12'\n" +
+	"\x0fwitness_refusal\x18\x06 \x01(\tR\x0ewitnessRefusalB\x13\n" +
 	"\x11_topology_version\"=\n" +
 	"\tLostShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +

@@ -52,16 +52,23 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 		return a.plan, nil
 	}
 	next, err := m.planTopology(a, placement.Recovery{Reachable: slices.Concat(a.members, a.newNodes), Groups: a.lostGroups, StartedBy: operator})
-	if err != nil || request.ValidateOnly {
+	if err != nil {
 		return a.plan, err
+	}
+	var witnessErr error
+	if err := m.requirePossibleWitnesses(a, slices.Collect(maps.Keys(a.lostGroups))); err != nil && !request.WitnessStopped {
+		witnessErr, a.plan.WitnessRefusal = err, err.Error()
+	}
+	if request.ValidateOnly {
+		return a.plan, nil
 	}
 	for _, lost := range a.plan.Shards {
 		if !slices.Contains(request.ConfirmedShards, lost.Shard) {
 			return nil, apierror.New(reasonPrecondition, "shard=%d is lost, but is not among confirmed_shards=%v", lost.Shard, request.ConfirmedShards)
 		}
 	}
-	if err := m.requirePossibleWitnesses(a, slices.Collect(maps.Keys(a.lostGroups))); err != nil && !request.WitnessStopped {
-		return nil, err
+	if witnessErr != nil {
+		return nil, witnessErr
 	}
 	return a.plan, m.startEpoch(ctx, a, next, "operator", operator, "plan", a.plan.String())
 }

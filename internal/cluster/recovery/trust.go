@@ -78,14 +78,21 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 		return response, nil
 	}
 	next, err := m.planTopology(a, recovery)
-	if err != nil || request.ValidateOnly {
+	if err != nil {
 		return response, err
+	}
+	var witnessErr error
+	if err := m.requirePossibleWitnesses(a, response.Groups); err != nil && !request.WitnessStopped {
+		witnessErr, response.WitnessRefusal = err, err.Error()
+	}
+	if request.ValidateOnly {
+		return response, nil
 	}
 	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
 		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
 	}
-	if err := m.requirePossibleWitnesses(a, response.Groups); err != nil && !request.WitnessStopped {
-		return nil, err
+	if witnessErr != nil {
+		return nil, witnessErr
 	}
 	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
 }
