@@ -141,3 +141,34 @@ func TestPartialReissueContinues(t *testing.T) {
 		s.requireValid(s.reissueTokens(exitSuccess)[victim.TokenID].Token)
 	})
 }
+
+func TestReissueCoversTheRevocationsThatARecoveryHasReapplied(t *testing.T) {
+	s := startReissueScenario(t, devcluster.Options{ShardCount: 1})
+	byID, byName, byAccount := s.createAccountWithToken("by-id"), s.createAccountWithToken("by-name"), s.createAccountWithToken("by-account")
+	shared := s.createAccountWithToken("shared")
+	s.stopC1WithEveryWrite()
+	s.commitWrite(client.RevokeToken{TokenID: shared.TokenID})
+	for _, operation := range []client.Operation{
+		client.RevokeToken{TokenID: shared.TokenID}, client.RevokeToken{TokenID: byID.TokenID},
+		client.RevokeAccountTokens{Account: "by-name"}, client.RevokeAccount{Name: "by-account"},
+	} {
+		s.writeAsSuspect(operation)
+	}
+	s.waitForArchive(time.Now())
+	require.NoError(t, s.KillNodes(s.listVaultNodes()...))
+	s.forceRecoveryFromC1()
+	s.requireForkUntilAnEpochIsOpened(s.commitWrite(client.CreateAccount{Name: "after-recovery"}).CommitTime)
+	var status recoveryOutput
+	s.waitUntil(func() error {
+		status = s.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+		return checkCount("pending_copies", len(status.Shards[0].PendingCopies), 0)
+	})
+	s.acceptLoss(status)
+
+	s.listRevocations()
+	secrets := s.reissueTokens(exitSuccess)
+	require.Len(t, secrets, 3)
+	for _, victim := range []client.WriteResult{byID, byName, byAccount} {
+		s.requireValid(secrets[victim.TokenID].Token)
+	}
+}

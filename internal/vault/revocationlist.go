@@ -52,10 +52,7 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
 		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
 	}
-	// Vault copies and stores are the principals of the revocations that they send after a recovery.
-	kind, name, _ := strings.Cut(request.GetPrincipal(), ":")
-	isRecoverySource := (kind == "vault" || kind == "store") && name != ""
-	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !isRecoverySource {
+	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !isRecoverySource(request.GetPrincipal()) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
@@ -68,6 +65,12 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RevocationPage, error) {
 		return vaultv1.NewAuditServiceClient(connection).ListRevocations(ctx, request)
 	})
+}
+
+// isRecoverySource reports whether principal is a vault copy or a store, which write the revocations that they send after a recovery.
+func isRecoverySource(principal string) bool {
+	kind, name, _ := strings.Cut(principal, ":")
+	return (kind == "vault" || kind == "store") && name != ""
 }
 
 // revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
@@ -163,9 +166,10 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 	return nil
 }
 
-// readRevocations returns the listed versions in their order, and then the one of the others that covers most.
+// readRevocations returns the listed versions in their order, and then the one of the others that covers most, and those
+// that a recovery has reapplied unless they duplicate a listed one.
 func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, error]) (revocations []revocationVersion, err error) {
-	var other []revocationVersion
+	var other, reapplied []revocationVersion
 	for version, err := range versions {
 		if err != nil {
 			return nil, err
@@ -176,11 +180,27 @@ func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, 
 		}
 		if revocation := (revocationVersion{version, value.GetSequence()}); l.isSuspect(version) {
 			revocations = append(revocations, revocation)
+		} else if isRecoverySource(version.Principal) {
+			reapplied = append(reapplied, revocation)
 		} else if len(other) == 0 || revocation.coveredSequence > other[0].coveredSequence {
 			other = append(other[:0], revocation)
 		}
 	}
-	return append(revocations, other...), nil
+	reapplied = slices.DeleteFunc(reapplied, func(candidate revocationVersion) bool {
+		return slices.ContainsFunc(revocations, func(original revocationVersion) bool { return l.isDuplicate(candidate.Version, original.Version) })
+	})
+	return slices.Concat(revocations, other, reapplied), nil
+}
+
+// isDuplicate reports whether original is listed, and candidate, which a recovery source wrote, is an unlisted copy of it. A row
+// with another sequence or commit time may stand for another principal's revocation that this copy lacks.
+func (l *revocationLister) isDuplicate(candidate, original *history.Version) bool {
+	if l.isSuspect(candidate) || !l.isSuspect(original) || original.Deleted {
+		return false
+	}
+	var candidateRow, originalRow logentry.RevocationRow
+	return candidateRow.UnmarshalVT(candidate.Value) == nil && originalRow.UnmarshalVT(original.Value) == nil &&
+		candidateRow.GetSequence() == originalRow.GetSequence() && candidateRow.GetCommitTime() == originalRow.GetCommitTime()
 }
 
 // finishRow ends the page after a row, if it is full.
@@ -273,7 +293,7 @@ func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history
 	return l.addRecord(ctx, record, revocation, nil)
 }
 
-// readHistory is for the revocations of one ID, which have few versions.
+// readHistory is for the revocations of one ID, which have few versions. It omits the duplicates of listed ones.
 func (l *revocationLister) readHistory(ctx context.Context, key []byte) (versions []*history.Version, err error) {
 	for version, err := range l.shard.ScanKeyHistory(ctx, key) {
 		if err != nil {
@@ -281,7 +301,9 @@ func (l *revocationLister) readHistory(ctx context.Context, key []byte) (version
 		}
 		versions = append(versions, version)
 	}
-	return versions, nil
+	return slices.DeleteFunc(slices.Clone(versions), func(candidate *history.Version) bool {
+		return isRecoverySource(candidate.Principal) && slices.ContainsFunc(versions, func(original *history.Version) bool { return l.isDuplicate(candidate, original) })
+	}), nil
 }
 
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
