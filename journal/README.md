@@ -71,6 +71,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
 - [A drain ended early after a restart](bug-drain-ends-early-after-a-restart.md)
 - [A drain waited for a vault copy that did not exist](bug-drain-waited-for-a-second-copy.md)
+- [A dry run omitted the refusal for seals](bug-dry-run-omitted-seal-refusal.md)
 - [Two processes of one store superseded each other](bug-duplicate-processes-supersede-each-other.md)
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
 - [A vault copy without history passed its verification](bug-empty-copy-passed-verification.md)
@@ -166,6 +167,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A repeated reissue ignored a corrected `--max-ttl`](bug-reissue-ignores-a-corrected-max-ttl.md)
 - [A reissue undid other later writes, and missed a restored account](bug-reissue-missed-other-later-writes.md)
 - [A reissue restored the thief's changes](bug-reissue-restores-the-suspects-changes.md)
+- [After a recovery, a thief's revocations were listed as `revoked_by_others`](bug-reissue-skipped-reapplied-revocations.md)
 - [A reissue undid later disables and deletes](bug-reissue-undoes-later-writes.md)
 - [An import that was reported as rejected committed later](bug-rejected-import-commits-later.md)
 - [A rejected request revoked a secret](bug-rejected-request-writes-tombstone.md)
@@ -183,6 +185,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
 - [An abandoned replica revoked a restored token](bug-replica-revoked-a-restored-token.md)
 - [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
+- [A reused request ID was executed after a pause of one gateway](bug-request-id-lookup-asked-no-store.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
 - [A restarted store reported its full disk as free](bug-restarted-store-reported-free-space.md)
@@ -193,6 +196,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A restore removed a token that was imported after its fence](bug-restore-removed-later-import.md)
 - [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
 - [Two fixes failed beside stores of release 31139cc](bug-restored-fixes-failed-beside-the-earlier-release.md)
+- [The gateway of a machine that is restored with an earlier executable still serves](bug-restored-gateway-runs-an-earlier-release.md)
 - [A client's repeats used up its revocation limit](bug-retries-used-up-the-revocation-limit.md)
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
 - [A revocation by SHA-256 bypassed rules of a revocation by ID](bug-revocation-by-digest-bypasses-rules.md)
