@@ -41,7 +41,8 @@ Any other start of a run gets the marker. Marking every epoch would have made ea
 
 **Tests.** `TestRequestIDOutlastsTwoRebuilds`, on processes, `TestRequestIDsBeforeAnyRecentGapAreReportedAsLost`, `TestRequestIDsOfEarlierEpochsAreKeptUnlessTheirWritesAreLost` and `TestRequestIDsOfAnUnarchivedEpochSourceAreReportedAsLost`. All failed before.
 
-**Cost.** The refusals also follow a rebuild from a copy that lacks any entry of its last 16 minutes.
+**Cost.** The refusals also follow a rebuild from a copy that lacks any entry of its last 16 minutes. The process test therefore rebuilds twice from one copy.
+With three copies that had archived everything, no chosen ID was refused after two rebuilds, or after a forced recovery and a rebuild, in one run each.
 
 ## An older version of a request's row
 

@@ -88,6 +88,9 @@ the same limits. Any other leader does nothing, because there the deadlines have
 
 **Cost.** Such a shard finishes only while every shard has a leader. While the clocks disagree, each delays the writes of the range's valid admin tokens by about 100 ms. A store of an earlier release lacks the call, and is skipped.
 
+An independent model-run review raised two doubts. The clocks may be corrected between a check and the fence: three runs showed no late write, but did not confirm that the span had ended.
+A change of leader after the fence was not tried.
+
 ### Between the step and the job's end
 
 **Open.** A write can still commit in that interval (`TestNoWriteCommitsAfterARestoreHasRemovedItsAdminToken`, expected to fail), as it can between a revocation's commit and its return.
