@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"io"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -169,5 +171,53 @@ func TestAnotherVoterSendsTheSnapshotOfAStalledLeader(t *testing.T) {
 	c := startGatedGroup(t, 4, &snapshotGate{sourceID: 1}, shortenSnapshotTimeout)
 	c.moveLeader(testGroup, 1)
 	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+	c.waitForConvergence(testGroup, 1, 2, 3, 4)
+}
+
+// hasFirstValue reports whether the store has the value that startGatedGroup committed.
+func (s *testStore) hasFirstValue() bool {
+	machine := s.getMachine(testGroup)
+	return machine != nil && machine.hasValue("first")
+}
+
+func TestStalledLeaderHandsOverOnceAVoterCanLead(t *testing.T) {
+	t.Parallel()
+	gate := &snapshotGate{sourceID: 1}
+	c := startGatedGroup(t, 4, gate, shortenSnapshotTimeout)
+	c.moveLeader(testGroup, 1)
+	c.stores[2].cannotLead.Store(true)
+	c.stores[3].cannotLead.Store(true)
+	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+	// On a starved machine another voter may be elected first, and send the snapshot.
+	waitUntil(t, "the read has timed out or store 4 has the snapshot", func() bool {
+		return gate.blockedCount.Load() > 0 && len(c.stores[1].host.outgoingSnapshots) == 0 || c.stores[4].hasFirstValue()
+	})
+	tickCount := c.stores[1].tickCount.Load()
+	waitUntil(t, "the first handover has found no successor", func() bool { return c.stores[1].tickCount.Load() > tickCount+electionTicks })
+	c.stores[2].cannotLead.Store(false)
+	c.waitForConvergence(testGroup, 1, 2, 3, 4)
+}
+
+func TestStalledLeaderRepeatsALostHandover(t *testing.T) {
+	t.Parallel()
+	var stalledStore atomic.Pointer[testStore]
+	// The leader logs its successor before it starts the transfer.
+	cutLinkToSuccessor := func(_ []string, attribute slog.Attr) slog.Attr {
+		for _, storeID := range []uint64{2, 3} {
+			if store := stalledStore.Load(); store != nil && attribute.Equal(slog.String("successor", formatStoreID(storeID))) {
+				store.unreachableID.CompareAndSwap(0, storeID)
+			}
+		}
+		return attribute
+	}
+	c := startGatedGroup(t, 4, &snapshotGate{sourceID: 1}, func(options *Options) {
+		shortenSnapshotTimeout(options)
+		options.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: cutLinkToSuccessor}))
+	})
+	c.moveLeader(testGroup, 1)
+	stalledStore.Store(c.stores[1])
+	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
+	waitUntil(t, "store 4 has the snapshot", c.stores[4].hasFirstValue)
+	stalledStore.Swap(nil).unreachableID.Store(0)
 	c.waitForConvergence(testGroup, 1, 2, 3, 4)
 }

@@ -28,6 +28,7 @@ type snapshotTransfer struct {
 	// stream is opened for the first chunk, so that a stalled source takes none of the receiver's slots.
 	stream     nodepb.RaftService_SendSnapshotClient
 	hold       *followerHold
+	isReading  atomic.Bool
 	hasSentAll atomic.Bool
 }
 
@@ -75,6 +76,8 @@ func (t *snapshotTransfer) finishHold(isInstalled bool) {
 
 func (t *snapshotTransfer) sendChunks(applied AppliedState, source SnapshotSource) error {
 	h, timeout := t.sender.replica.host, &t.sender.timeout
+	t.isReading.Store(true)
+	defer t.isReading.Store(false)
 	readTimer := timeout.startTimer(h, t.abandonSource)
 	defer func() { readTimer.Stop() }()
 	err := source.Stream(func(chunk []byte) error {
@@ -97,9 +100,19 @@ func (t *snapshotTransfer) sendChunks(applied AppliedState, source SnapshotSourc
 	return t.openStream(applied)
 }
 
-// abandonSource ends a transfer whose state cannot be read, and leaves the next one to another voter.
+// abandonSource ends a transfer whose state cannot be read, and leaves the next one to another voter. Raft sends the
+// follower nothing in this term until the read returns, so a handover that finds no successor or fails is repeated.
 func (t *snapshotTransfer) abandonSource(timeout time.Duration) {
 	t.cancel(fmt.Errorf("the state was not read within timeout=%s", timeout))
+	r := t.sender.replica
+	for t.isReading.Load() && t.getFollower().ReceivingSnapshot {
+		if t.startHandover(); !wakeup.Sleep(r.ctx, handoverRetryTicks*r.host.tickInterval) {
+			return
+		}
+	}
+}
+
+func (t *snapshotTransfer) startHandover() {
 	r := t.sender.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
