@@ -53,10 +53,11 @@ func (c *writeCall) revokeNativeTokensOfTombstones() error {
 	return c.revokeNativeTokens(c.selectNativeSecrets(func(revocation *secretRevocation) bool { return revocation.hasTombstone }))
 }
 
-// listRevokedAliases returns the secrets whose imported tokens the request has revoked, which shows that the principal may do so.
+// listRevokedAliases returns the secrets that revokeNativeTokensOfTombstones has omitted and the request has revoked, which shows that
+// the principal may do so. Each has an alias, or a tombstone that was refused ahead of the request and accepted in it.
 func (c *writeCall) listRevokedAliases(results []*tessalyv1.WriteResult) []*secretRevocation {
 	return c.selectNativeSecrets(func(revocation *secretRevocation) bool {
-		return revocation.hasAlias() && results[revocation.index].GetError() == nil
+		return !revocation.hasTombstone && results[revocation.index].GetError() == nil
 	})
 }
 
@@ -90,7 +91,7 @@ func (c *writeCall) revokeNativeTokens(secrets []*secretRevocation) error {
 		for _, revocation := range byDigest[ids[position].Digest()] {
 			revocation.nativeUID = max(revocation.nativeUID, result.GetAccountUid())
 			// Any writer can issue an ID with the digest of another prefix's imported token.
-			if revocation.hasTombstone || result.GetError().GetReason() != tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED {
+			if !revocation.hasAlias() || result.GetError().GetReason() != tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED {
 				revocation.nativeErr = cmp.Or(revocation.nativeErr, apierror.FromProto(result.GetError()))
 			}
 		}

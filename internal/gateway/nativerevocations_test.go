@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +34,41 @@ func TestRevocationByDigestDuringAnUpgradeCoversLaterTokensOrFails(t *testing.T)
 		{Name: "c1", StoreId: 1, FormatLevel: logentry.WildcardFormatLevel}, {Name: "gateway-c1", Gateway: true, FormatLevel: logentry.AliasFormatLevel},
 	}}))
 	require.NoError(t, g.checkWildcardsEnforced())
+}
+
+// The call starts after settleSecrets, whose tombstone was refused. The shard has no index, so the search fails.
+func TestRevocationByDigestCoversNativeTokensIfItsRefusalEndsDuringTheRequest(t *testing.T) {
+	for requestReason, expectedReason := range map[tessalyv1.ErrorReason]tessalyv1.ErrorReason{
+		tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED:    tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED: tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, store := buildRefusingGateway(nil), silentStore{attempts: make(chan silentAttempt, 1)}
+			g.options.LocalStore, g.digestScanSlot = store, make(chan struct{}, 1)
+			t.Cleanup(g.writeWorkers.close)
+			digestID, _ := token.IdentifySecret("secret")
+			operation, reasons := buildIDRevocation(digestID), make(chan tessalyv1.ErrorReason, 1)
+			call := &writeCall{
+				writeSender: writeSender{gateway: g, principal: &nodepb.Principal{Operator: true}, arrival: g.stampWrite(0)},
+				ctx:         t.Context(), operations: []*tessalyv1.Operation{operation}, mayWait: true, nextStep: len(writeSteps),
+				secrets: []*secretRevocation{{request: operation.GetRevokeToken(), digestID: digestID, mayBeNative: true}},
+				done:    func(results []*tessalyv1.WriteResult, _ error) { reasons <- results[0].GetError().GetReason() },
+			}
+			require.NoError(t, errors.Join(call.classifyRequest(), call.admitRequest(), call.prepareParts(), call.revokeNativeTokensOfTombstones()))
+			call.run()
+
+			if request := <-store.attempts; requestReason != tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+				request.done([]*tessalyv1.WriteResult{{Error: &tessalyv1.Error{Reason: requestReason}}}, nil)
+			} else {
+				request.done([]*tessalyv1.WriteResult{{}}, nil)
+				synctest.Wait()
+				require.Empty(t, reasons, "the request has finished before the revocation of its wildcard ID")
+				wildcard := <-store.attempts
+				require.Equal(t, digestID.Digest().BuildWildcardID().String(), wildcard.request.GetOperations()[0].GetRevokeToken().GetTokenId())
+				wildcard.done([]*tessalyv1.WriteResult{{}}, nil)
+			}
+			require.Equal(t, expectedReason, <-reasons)
+			require.Empty(t, store.attempts)
+		})
+	}
 }

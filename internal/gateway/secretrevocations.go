@@ -109,7 +109,7 @@ func (c *writeCall) validateBeforeTombstones(unresolved []*secretRevocation) err
 
 // settleSecrets writes the tombstone of each secret or, if the shard has its alias, rewrites the revocation to name the
 // imported token. Either fact is permanent, so every attempt of a request then sends the same operations. A tombstone that
-// is refused stays in the request, and is refused there again.
+// is refused stays in the request. If the refusal has ended by then, listRevokedAliases selects the secret.
 func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
 	var revocations, imported []*secretRevocation
 	var digestIDs []token.ID
