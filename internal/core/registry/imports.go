@@ -240,11 +240,12 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 		return committed, e.admitImportedToken(record)
 	}
 	record.unauthorizedRevocationSequence = unauthorizedSequence
-	e.createToken(record, importedSequence, imported.GetDocument())
-	e.putBoundID(logentry.KindSecretID, id)
+	// The delete is first, because a gateway of 31139cc stores no scopes or audiences for a row whose ID is revoked.
 	if unauthorizedSequence != 0 {
 		e.deleteRow(logentry.IDKey(logentry.KindTokenRevocation, id))
 	}
+	e.createToken(record, importedSequence, imported.GetDocument())
+	e.putBoundID(logentry.KindSecretID, id)
 	return committed, nil
 }
 

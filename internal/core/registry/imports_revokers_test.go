@@ -9,6 +9,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -21,6 +22,23 @@ func (f *fixture) importAfterUnauthorizedRevocation() (id token.ID, sequence uin
 	sequence = f.Sequence
 	require.Equal(f.t, committed, f.submitImportStep(id, &tessalyv1.ImportStep{Token: &tessalyv1.ImportedToken{Account: "a"}}))
 	return id, sequence
+}
+
+// A gateway of 31139cc stores no scopes or audiences for a token whose ID is revoked when its row arrives.
+func TestImportDeletesAnUnauthorizedRevocationBeforeItPutsTheToken(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a"))
+	id := buildImportedID("secret", "a", token.ExpiryAt(f.Now.Add(time.Hour)))
+	f.requireOutcome(committed, newClient("tessaly:revoke:other/"), revokeToken(id.String()))
+	step := &tessalyv1.ImportStep{TokenId: id[:], Token: &tessalyv1.ImportedToken{Account: "a"}}
+	outcome, err := registry.Evaluate(f, f.GetEnvironment(),
+		&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{{Kind: &tessalyv1.Operation_ImportStep{ImportStep: step}}}})
+	require.NoError(t, err)
+	for index := range outcome.Mutations {
+		f.Rows.Apply(outcome.Mutations[index : index+1])
+		require.False(t, f.Rows.Count(logentry.KindToken) > 0 && f.Rows.Count(logentry.KindTokenRevocation) > 0, "the token is revoked after mutations[%d]", index)
+	}
+	require.Equal(t, 1, f.Rows.Count(logentry.KindToken))
 }
 
 func TestRecoveryReappliesNoRevocationThatAnImportHasRemoved(t *testing.T) {

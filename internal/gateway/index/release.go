@@ -13,11 +13,12 @@ type listSearch struct {
 	remainingCount int
 }
 
-// isRevoked reports whether a revocation covers an existing token. No check reads its lists again: only the sweep
-// removes a revocation, after the token's expiry.
+// isRevoked reports whether a revocation covers an existing token until its expiry, so that no check reads its lists again.
+// It disregards the revocation of an imported token's ID, which a leader of 31139cc may delete just after it has put the row.
 func (x *Index) isRevoked(entry *tokenEntry, accountName []byte) bool {
-	facts := registry.TokenFacts{Exists: true, Revoked: entry.flags&flagRevoked != 0}
+	facts := registry.TokenFacts{Exists: true}
 	x.collectOwnerFacts(entry, accountName, &facts)
+	facts.Revoked = entry.flags&flagRevoked != 0 && !facts.MayBeImported()
 	return facts.IsRevoked()
 }
 

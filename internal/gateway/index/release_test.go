@@ -83,3 +83,24 @@ func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
 		x.Free()
 	}
 }
+
+// A leader of 31139cc puts the row of an imported token before it deletes an unauthorized revocation of its ID.
+func TestImportedTokenKeepsItsListsIfItsRevocationIsDeletedAfterItsRow(t *testing.T) {
+	x := New(1)
+	defer x.Free()
+	_, id := token.Generate(0, 1)
+	revocationKey := logentry.IDKey(logentry.KindTokenRevocation, id)
+	applyEstimatedPut(t, x, revocationKey, &logentry.RevocationRow{Sequence: 3})
+	applyEstimatedPut(t, x, logentry.NameKey(logentry.KindPrefixRevocation, "other/"), &logentry.RevocationRow{Sequence: 4})
+	applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, "ledger", 1, id),
+		&logentry.TokenRow{Scopes: []string{"read"}, Audiences: []string{"ledger"}, CreatedSequence: 1, Imported: true})
+	x.ReleaseRevokedLists()
+	var deletion Change
+	require.NoError(t, deletion.DecodeMutation(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: revocationKey}))
+	x.Apply(&deletion)
+
+	var record Record
+	x.Lookup(&id, &record, new(Storage))
+	require.False(t, record.Facts.IsRevoked())
+	require.Equal(t, [][]string{{"read"}, {"ledger"}}, [][]string{record.TokenScopes, record.Audiences})
+}
