@@ -50,9 +50,10 @@ type Client struct {
 	hedgeBudget           hedgeBudget
 	// isHedgeDelayAdaptive is set if options.HedgeDelay is the default, and so only an upper bound.
 	isHedgeDelayAdaptive bool
-	// committedWrites is separate, so that its entries displace none whose outcome is unknown.
-	unsettledWrites, committedWrites unsettledWrites
-	overloadRetries                  *rate.Limiter
+	// Each outcome has its own records, so that they displace none of another outcome.
+	unsettledWrites, committedWrites, rejectedWrites unsettledWrites
+	runningWrites                                    runningWrites
+	overloadRetries                                  *rate.Limiter
 	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
 	attemptTimeResumption atomic.Int64
 }

@@ -61,24 +61,47 @@ type writeIdentity struct {
 	mayHaveArrived bool
 }
 
+// runningWrites has the supplied request IDs of the calls that have not returned. The zero value is ready to use.
+type runningWrites struct {
+	mutex       sync.Mutex
+	byRequestID map[string]runningWrite
+}
+
+type runningWrite struct {
+	adminToken *string
+	callCount  int
+}
+
 // identifyWrite gives a repeat the admin token of its first call. It fails if it no longer has that, because with another
-// token the write would take effect again.
+// token the write would take effect again. If it succeeds, the caller must call finishWrite after recordOutcome.
 func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, operations ...*tessalyv1.Operation) (writeIdentity, *Error) {
 	identity := writeIdentity{requestID: getSuppliedRequestID(options), adminToken: getPinnedToken(c.pinAdminToken(context.Background()))}
-	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
-	needsSamePrincipal := requestid.NeedsDeduplication(operations...)
 	if identity.isSupplied = identity.requestID != ""; !identity.isSupplied {
 		if identity.requestID = requestid.Generate(operations...); hasSuppliedToken {
 			identity.requestID = requestid.RemoveTime(identity.requestID)
 		}
 		identity.requestID = requestid.AddTag(identity.requestID, computeCredentialTag(identity.adminToken))
-	} else if err := requestid.CheckTag(identity.requestID, operations...); err != nil {
+		return identity, nil
+	}
+	if err := requestid.CheckTag(identity.requestID, operations...); err != nil {
 		return identity, &Error{Reason: ReasonUnavailable, RequestID: identity.requestID, Message: "not sent, because " + err.Error()}
-	} else if earlier, found := c.findEarlierWrite(identity.requestID); found {
+	}
+	// The revocation of one token is idempotent, and must not fail because the first admin token has been revoked.
+	needsSamePrincipal := requestid.NeedsDeduplication(operations...)
+	isGenerated := requestid.IsGeneratedFor(identity.requestID, operations...)
+
+	c.runningWrites.mutex.Lock()
+	defer c.runningWrites.mutex.Unlock()
+	earlier, found := c.findEarlierWrite(identity.requestID)
+	running, isRunning := c.runningWrites.byRequestID[identity.requestID]
+	if isRunning && !earlier.mayHaveArrived {
+		earlier, found = writeIdentity{adminToken: running.adminToken, mayHaveArrived: true}, true
+	}
+	if found {
 		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
 			identity.adminToken = earlier.adminToken
 		}
-	} else if identity.isRepeat = requestid.IsGeneratedFor(identity.requestID, operations...); identity.isRepeat && needsSamePrincipal {
+	} else if identity.isRepeat = isGenerated; identity.isRepeat && needsSamePrincipal {
 		if tag := requestid.GetTag(identity.requestID); tag != "" && tag != computeCredentialTag(identity.adminToken) {
 			return identity, &Error{
 				Reason: ReasonUnavailable, RequestID: identity.requestID,
@@ -87,7 +110,26 @@ func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, ope
 		}
 	}
 	identity.mayHaveArrived = identity.isRepeat
+	if c.runningWrites.byRequestID == nil {
+		c.runningWrites.byRequestID = make(map[string]runningWrite)
+	}
+	c.runningWrites.byRequestID[identity.requestID] = runningWrite{adminToken: identity.adminToken, callCount: running.callCount + 1}
 	return identity, nil
+}
+
+// finishWrite removes a call from runningWrites.
+func (c *Client) finishWrite(identity writeIdentity) {
+	if !identity.isSupplied {
+		return
+	}
+	c.runningWrites.mutex.Lock()
+	defer c.runningWrites.mutex.Unlock()
+	running := c.runningWrites.byRequestID[identity.requestID]
+	if running.callCount--; running.callCount > 0 {
+		c.runningWrites.byRequestID[identity.requestID] = running
+	} else {
+		delete(c.runningWrites.byRequestID, identity.requestID)
+	}
 }
 
 func getSuppliedRequestID(options []WriteOption) string {
@@ -113,10 +155,15 @@ func (i writeIdentity) pinAdminToken(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pinnedTokenKey{}, i.adminToken)
 }
 
-// recordOutcome remembers a write whose outcome is unknown, or which has committed with an admin token and an ID that its caller knows.
-// Only a repeat that may have committed prolongs that, or a revoked admin token would stay in use for as long as the repeats continue.
+// recordOutcome remembers a write whose outcome is unknown, or which a shard has recorded with an admin token and an ID that its caller knows.
+// Only a repeat that a shard may have recorded prolongs that, or a revoked admin token would stay in use for as long as the repeats continue.
 func (c *Client) recordOutcome(identity writeIdentity, err error) {
-	if failure, ok := errors.AsType[*Error](err); ok && !failure.hasUnknownAttempt {
+	failure, isFailure := errors.AsType[*Error](err)
+	if isFailure && failure.isRecorded() && identity.mayHaveArrived && identity.isSupplied && identity.adminToken != nil {
+		c.rejectedWrites.addWrite(c.readElapsed(), identity)
+		return
+	}
+	if isFailure && !failure.hasUnknownAttempt {
 		if earlier, found := c.findEarlierWrite(identity.requestID); found && earlier.mayHaveArrived {
 			return
 		}
@@ -128,9 +175,12 @@ func (c *Client) recordOutcome(identity writeIdentity, err error) {
 	}
 }
 
-// findEarlierWrite prefers the record of a commit, which may follow that of a call that was never sent.
+// findEarlierWrite prefers the record of a commit or a rejection, which may follow that of a call that was never sent.
 func (c *Client) findEarlierWrite(requestID string) (identity writeIdentity, found bool) {
 	if identity, found = c.committedWrites.findWrite(c.readElapsed(), requestID); found {
+		return identity, true
+	}
+	if identity, found = c.rejectedWrites.findWrite(c.readElapsed(), requestID); found {
 		return identity, true
 	}
 	return c.unsettledWrites.findWrite(c.readElapsed(), requestID)
@@ -148,6 +198,7 @@ func (c *Client) reportUnsentWrite(options []WriteOption, operations []Operation
 	_, err = new(writeState).buildResult(identity, cmp.Or(failure, convertError(err)))
 	if failure == nil {
 		c.recordOutcome(identity, err)
+		c.finishWrite(identity)
 	}
 	return err
 }

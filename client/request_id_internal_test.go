@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
 
 func TestFailedRepeatsDoNotProlongTheRecordOfAWrite(t *testing.T) {
@@ -45,4 +47,24 @@ func TestCommittedWritesDoNotDisplaceOneWithAnUnknownOutcome(t *testing.T) {
 	}
 	_, found := c.findEarlierWrite("chosen")
 	require.True(t, found)
+}
+
+func TestOverlappingRepeatUsesTheAdminTokenOfTheRunningCall(t *testing.T) {
+	c := &Client{startTime: time.Now(), options: Options{AdminToken: "first"}}
+	deletion := &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: "a"}}}
+	startCall := func(currentToken, expectedToken string) writeIdentity {
+		c.adminToken.Store(&currentToken)
+		identity, failure := c.identifyWrite([]WriteOption{WithRequestID("chosen")}, false, deletion)
+		require.Nil(t, failure)
+		require.Equal(t, expectedToken, *identity.adminToken)
+		return identity
+	}
+	first, second := startCall("first", "first"), startCall("renewed", "first")
+	require.False(t, first.isRepeat)
+	require.True(t, second.isRepeat)
+	c.finishWrite(first)
+	third := startCall("renewed", "first")
+	c.finishWrite(second)
+	c.finishWrite(third)
+	require.False(t, startCall("renewed", "renewed").isRepeat)
 }

@@ -61,16 +61,21 @@ func TestRefusedRepeatLeavesTheOutcomeUnknown(t *testing.T) {
 	require.Equal(t, client.OutcomeRejected, repeat(writer, "new"))
 }
 
-func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
-	cluster, deletion := startMockCluster(t, "a"), client.DeleteAccount{Name: "a"}
-	first, renewed, path := generateSecret(), generateSecret(), filepath.Join(t.TempDir(), "admin.token")
-	require.NoError(t, os.WriteFile(path, []byte(first), 0o600))
+func (c *mockCluster) openClientWithTokenFile(t *testing.T, adminToken string) (writer *client.Client, path string) {
+	path = filepath.Join(t.TempDir(), "admin.token")
+	require.NoError(t, os.WriteFile(path, []byte(adminToken), 0o600))
 	profile := fmt.Sprintf("ca_file = %q\ntoken_file = %q\n[[endpoints]]\naddress = %q\n",
-		cluster.certificates.IssueFiles(t, pki.Identity{Role: pki.RoleOperator, Name: "unused"}).LiveCAFile, path, cluster.gateways[0].endpoint.Address)
+		c.certificates.IssueFiles(t, pki.Identity{Role: pki.RoleOperator, Name: "unused"}).LiveCAFile, path, c.gateways[0].endpoint.Address)
 	require.NoError(t, os.WriteFile(path+".toml", []byte(profile), 0o600))
 	loaded, err := client.LoadProfile(path + ".toml")
 	require.NoError(t, err)
-	writer := cluster.openClient(t, func(options *client.Options) { *options = loaded })
+	return c.openClient(t, func(options *client.Options) { *options = loaded }), path
+}
+
+func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
+	cluster, deletion := startMockCluster(t, "a"), client.DeleteAccount{Name: "a"}
+	first, renewed := generateSecret(), generateSecret()
+	writer, path := cluster.openClientWithTokenFile(t, first)
 	generatedID := cluster.writeWithoutAnswer(t, writer, deletion)
 	_, tokenID := client.GenerateToken("a", time.Now().Add(time.Hour))
 	revocation := client.RevokeToken{TokenID: tokenID}
@@ -86,7 +91,7 @@ func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
 		}
 		return committed, nil
 	})
-	_, err = writer.Write(t.Context(), deletion, client.WithRequestID("committed"))
+	_, err := writer.Write(t.Context(), deletion, client.WithRequestID("committed"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte(renewed), 0o600))
 	for ; lastAuthorization.Load() != "Bearer "+renewed; time.Sleep(pollInterval) {
@@ -110,5 +115,40 @@ func TestRepeatIsNeverSentWithAnotherAdminToken(t *testing.T) {
 		_, err = writer.Write(t.Context(), operation, client.WithRequestID(requestID))
 		require.NoError(t, err)
 		require.Equal(t, "Bearer "+renewed, lastAuthorization.Load())
+	}
+}
+
+func TestRepeatAfterARejectionKeepsItsAdminTokenOnlyIfAShardRecordedIt(t *testing.T) {
+	cluster, deletion := startMockCluster(t, "a"), client.DeleteAccount{Name: "a"}
+	first, renewed := generateSecret(), generateSecret()
+	writer, path := cluster.openClientWithTokenFile(t, first)
+	var lastAuthorization atomic.Value
+	setRejection := func(rejection error) {
+		cluster.setHandler(func(ctx context.Context, _ int, _ proto.Message) (proto.Message, error) {
+			lastAuthorization.Store(metadata.ValueFromIncomingContext(ctx, "authorization")[0])
+			return nil, rejection
+		})
+	}
+	setRejection(errDenied)
+	_, err := writer.Write(t.Context(), deletion, client.WithRequestID("denied"))
+	require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+	_, err = writer.WriteBatch(t.Context(), []client.Operation{deletion}, client.WithRequestID("denied-batch"))
+	require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+	_, tokenID := client.GenerateToken("a", time.Now().Add(time.Hour))
+	_, err = writer.Write(t.Context(), client.RotateToken{TokenID: tokenID}, client.WithRequestID("denied-read"))
+	require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
+	setRejection(errNotFound)
+	_, err = writer.Write(t.Context(), deletion, client.WithRequestID("recorded"))
+	require.Equal(t, client.ReasonNotFound, client.ReasonOf(err))
+
+	require.NoError(t, os.WriteFile(path, []byte(renewed), 0o600))
+	for ; lastAuthorization.Load() != "Bearer "+renewed; time.Sleep(pollInterval) {
+		_, err := writer.GetAccount(t.Context(), "a")
+		require.Equal(t, client.ReasonNotFound, client.ReasonOf(err))
+	}
+	for requestID, expectedToken := range map[string]string{"recorded": first, "denied": renewed, "denied-batch": renewed, "denied-read": renewed} {
+		_, err = writer.Write(t.Context(), deletion, client.WithRequestID(requestID))
+		require.Equal(t, client.ReasonNotFound, client.ReasonOf(err))
+		require.Equal(t, "Bearer "+expectedToken, lastAuthorization.Load(), "request_id=%s", requestID)
 	}
 }

@@ -59,6 +59,7 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	if failure != nil {
 		return WriteResult{}, failure
 	}
+	defer c.finishWrite(identity)
 	setRequestID(prepared.message, identity.requestID)
 	// Sizes are checked before the first attempt. A large one is the likeliest to be abandoned as slow, and no
 	// gateway's rejection could settle the outcome after that.
@@ -113,6 +114,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	if failure != nil {
 		return failAll(failure)
 	}
+	defer c.finishWrite(identity)
 	request.RequestId = identity.requestID
 	if err := registry.ValidateBatch(request); err != nil {
 		return failAll(convertError(err))
