@@ -51,15 +51,16 @@ func IdentifySecret(text string) (id ID, isPossible bool) {
 	return computeDigest(text).ID(), hasImportedForm(text)
 }
 
-// UnwrapSecret removes what surrounds a secret that was copied from a configuration file or a header.
+// UnwrapSecret removes what surrounds a secret that was copied from a configuration file or a header. It keeps white space
+// directly inside the innermost quotes, which may belong to an imported secret.
 func UnwrapSecret(text string) string {
 	const scheme = "Bearer"
 	for {
-		switch {
-		case len(text) >= 2 && text[0] == text[len(text)-1] && strings.ContainsAny(text[:1], "\"'`"):
-			text = text[1 : len(text)-1]
-		case strings.IndexFunc(text, unicode.IsSpace) == len(scheme) && strings.EqualFold(text[:len(scheme)], scheme):
-			text = strings.TrimLeftFunc(text[len(scheme):], unicode.IsSpace)
+		switch trimmed := strings.TrimSpace(text); {
+		case len(trimmed) >= 2 && trimmed[0] == trimmed[len(trimmed)-1] && strings.ContainsAny(trimmed[:1], "\"'`"):
+			text = trimmed[1 : len(trimmed)-1]
+		case strings.IndexFunc(trimmed, unicode.IsSpace) == len(scheme) && strings.EqualFold(trimmed[:len(scheme)], scheme):
+			text = strings.TrimLeftFunc(trimmed[len(scheme):], unicode.IsSpace)
 		default:
 			return text
 		}

@@ -56,3 +56,9 @@ func TestAnyWhiteSpaceMayFollowTheBearerScheme(t *testing.T) {
 		require.Equal(t, expected, token.UnwrapSecret(text))
 	}
 }
+
+func TestWhiteSpaceInsideQuotesDoesNotEndUnwrapping(t *testing.T) {
+	for text, expected := range map[string]string{`" Bearer a"`: "a", `" 'a' "`: "a", `"Bearer 'a' "`: "a", `" a "`: " a ", `" ' a' "`: " a"} {
+		require.Equal(t, expected, token.UnwrapSecret(text), text)
+	}
+}
