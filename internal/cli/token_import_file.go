@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -197,7 +200,7 @@ func decodeJSONFields(line []byte) (fields tokenFields, err error) {
 		return fields, errors.New("expected one complete JSON object per line")
 	}
 	var isPresent [tokenFieldCount]bool
-	var fieldErr error
+	var fieldErr, documentErr error
 	err = jx.DecodeBytes(line).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
 		index := slices.Index(tokenFieldNames[:], string(key))
 		switch {
@@ -207,20 +210,37 @@ func decodeJSONFields(line []byte) (fields tokenFields, err error) {
 			fieldErr = fmt.Errorf("key %q is repeated", key)
 		default:
 			isPresent[index] = true
-			fields[index], fieldErr = decodeJSONField(decoder, index)
+			if fields[index], fieldErr = decodeJSONField(decoder, index); errors.Is(fieldErr, errDocumentEncoding) {
+				fieldErr, documentErr = nil, fieldErr
+			}
 		}
 		return fieldErr
 	})
-	if fieldErr != nil {
-		return fields, fieldErr
+	// A revocation does not use the document, and must not fail because of it.
+	if isRevoked, _ := parseRevoked(strings.TrimSpace(fields[fieldRevoked])); isRevoked {
+		documentErr = nil
 	}
-	return fields, err
+	return fields, cmp.Or(fieldErr, err, documentErr)
+}
+
+var errDocumentEncoding = errors.New("document is not UTF-8 or has an unpaired surrogate; use document_base64 for binary documents")
+
+// decodeDocumentString uses protojson, because jx replaces an unpaired surrogate with U+FFFD.
+func decodeDocumentString(decoder *jx.Decoder) (string, error) {
+	text, err := decoder.Raw()
+	var document wrapperspb.StringValue
+	if err == nil && protojson.Unmarshal(text, &document) != nil {
+		err = errDocumentEncoding
+	}
+	return document.GetValue(), err
 }
 
 func decodeJSONField(decoder *jx.Decoder, index int) (string, error) {
 	switch valueType := decoder.Next(); {
 	case valueType == jx.Null:
 		return "", decoder.Null()
+	case valueType == jx.String && index == fieldDocument:
+		return decodeDocumentString(decoder)
 	case valueType == jx.String:
 		return decoder.Str()
 	case valueType == jx.Array && (index == fieldScopes || index == fieldAudiences), valueType == jx.Bool && index == fieldRevoked,

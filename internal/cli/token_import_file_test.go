@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // expandDigests replaces $1 and $2 with two digests.
@@ -95,4 +97,26 @@ func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 		require.NotContains(t, last.err.Error(), "sk_live_secret")
 		require.Equal(t, example.expectedLine, last.number, example.content)
 	}
+}
+
+func TestEscapedUnpairedSurrogateInATokenDocumentIsRefused(t *testing.T) {
+	lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(`{"account": "a", "sha256": "$1", "document": "x\ud83dy"}
+{"account": "a", "sha256": "$1", "document": "\ude00"}
+{"account": "a", "sha256": "$1", "document":  " \ud83d\ude00\ufffd\u0000\\ud83d\/ "}
+{"document": "x\ud83dy", "sha256": "$2", "revoked": true}`))))
+	require.Len(t, lines, 4)
+	require.ErrorContains(t, lines[0].err, "unpaired surrogate")
+	require.ErrorContains(t, lines[1].err, "unpaired surrogate")
+	require.NoError(t, lines[2].err)
+	require.Equal(t, " \U0001F600\ufffd\x00\\ud83d/ ", string(lines[2].token.Document))
+	require.NoError(t, lines[3].err)
+	require.True(t, lines[3].isRevoked)
+}
+
+func TestUnpairedSurrogateInAUTF16FileIsRefused(t *testing.T) {
+	prefix, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expandDigests("account,sha256,document\na,$1,x"))
+	require.NoError(t, err)
+	lines := slices.Collect(readTokenLines(strings.NewReader(prefix + "\x3d\xd8y\x00\n\x00")))
+	require.Len(t, lines, 1)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, lines[0].err, "document=%+q", lines[0].token.Document) })
 }
