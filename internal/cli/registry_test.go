@@ -40,6 +40,7 @@ type mockRegistry struct {
 	accounts    map[string]*tessalyv1.Account
 	lastWrite   proto.Message
 	writeErr    error
+	getTokenErr error
 	checkAnswer *tessalyv1.CheckResponse
 	lastToken   string
 }
@@ -80,7 +81,7 @@ func (m *mockRegistry) interceptCall(_ context.Context, request any, _ *grpc.Una
 		}
 		return response, nil
 	case *tessalyv1.GetTokenRequest:
-		return &tessalyv1.Token{CreateTime: timestamppb.Now()}, nil
+		return &tessalyv1.Token{CreateTime: timestamppb.Now()}, m.getTokenErr
 	case *tessalyv1.GetAccountRequest:
 		return m.accounts[request.Name], nil
 	case *tessalyv1.ListAccountsRequest:

@@ -90,7 +90,7 @@ func addTokenWrite(
 		}
 		tokenID, err := app.resolveTokenID(command.Context(), args[0])
 		if err != nil {
-			return err
+			return convertLookupError(flags.requestID, err)
 		}
 		plan, err := buildPlan(tokenID)
 		if err != nil {

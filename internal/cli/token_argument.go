@@ -10,6 +10,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -77,6 +78,17 @@ func (app *application) resolveTokenID(ctx context.Context, argument string) (st
 		return &client.Error{Reason: client.ReasonNotFound, Message: "stdin has neither a registry token nor the secret of an existing imported token"}
 	})
 	return tokenID, err
+}
+
+// convertLookupError makes the outcome of a repeated write unknown if resolveTokenID was refused or got no answer.
+func convertLookupError(requestID string, err error) error {
+	if code := getExitCode(err); !requestid.IsGenerated(requestID) || code != exitDenied && code != exitUnavailable {
+		return err
+	}
+	return &client.Error{
+		Reason: client.ReasonUnavailable, RequestID: requestID,
+		Message: "the repeat could not look up the token's ID, which says nothing about the first call: " + err.Error(),
+	}
 }
 
 // revokeSecrets revokes each digest, and fails unless a token has one of them.

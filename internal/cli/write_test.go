@@ -10,6 +10,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/requestid"
 )
 
 type fullDiskWriter struct{}
@@ -34,5 +36,16 @@ func TestCommittedImportWhoseResultIsLostIsNotReportedAsRejected(t *testing.T) {
 		arguments := []string{"account", "import", "-", format, "--config", mock.profilePath}
 		require.Equal(t, exitUnavailable, Run(t.Context(), arguments, strings.NewReader(`{"name": "a"}`), fullDiskWriter{}, &stderr))
 		require.Contains(t, stderr.String(), "after the command has run")
+	}
+}
+
+func TestRepeatWhoseLookupOfAnImportedSecretIsRefusedStaysUnknown(t *testing.T) {
+	mock, generatedID := startMockRegistry(t), requestid.AddTag(requestid.Generate(), "")
+	for _, reason := range []client.ErrorReason{client.ReasonUnauthenticated, client.ReasonPermissionDenied} {
+		mock.runLocked(func() { mock.getTokenErr = apierror.New(reason, "refused") })
+		stdout, _ := mock.runCommand(t, exitUnavailable, "legacy-secret", "token delete - --yes --json --request-id "+generatedID)
+		require.Regexp(t, `"outcome": ?"unknown"`, stdout)
+		mock.runCommand(t, exitDenied, "legacy-secret", "token delete - --yes")
+		mock.runCommand(t, exitDenied, "legacy-secret", "token delete - --yes --request-id chosen")
 	}
 }
