@@ -38,6 +38,7 @@ const (
 	skipNeverIssued       = "never_issued"
 	skipCreatedInInterval = "created_in_interval"
 	skipRevokedByOthers   = "revoked_by_others"
+	skipUnknownWriter     = "unknown_writer"
 )
 
 var errPageFull = errors.New("the page is full")
@@ -71,6 +72,11 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 func isRecoverySource(principal string) bool {
 	kind, name, _ := strings.Cut(principal, ":")
 	return (kind == "vault" || kind == "store") && name != ""
+}
+
+// mayBeDuplicate reports whether a version of a revocation is from an image, a recovery source or a restore job, which repeat earlier ones.
+func mayBeDuplicate(version *history.Version) bool {
+	return version.FromImage || isRecoverySource(version.Principal) || version.Operation == logentry.OperationType_OPERATION_TYPE_RESTORE
 }
 
 // revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
@@ -167,7 +173,7 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 }
 
 // readRevocations returns the listed versions in their order, and then the one of the others that covers most, and those
-// that a recovery has reapplied unless they duplicate a listed one.
+// for which mayBeDuplicate holds unless they duplicate a listed one.
 func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, error]) (revocations []revocationVersion, err error) {
 	var other, reapplied []revocationVersion
 	for version, err := range versions {
@@ -180,7 +186,7 @@ func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, 
 		}
 		if revocation := (revocationVersion{version, value.GetSequence()}); l.isSuspect(version) {
 			revocations = append(revocations, revocation)
-		} else if isRecoverySource(version.Principal) {
+		} else if mayBeDuplicate(version) {
 			reapplied = append(reapplied, revocation)
 		} else if len(other) == 0 || revocation.coveredSequence > other[0].coveredSequence {
 			other = append(other[:0], revocation)
@@ -192,7 +198,7 @@ func (l *revocationLister) readRevocations(versions iter.Seq2[*history.Version, 
 	return slices.Concat(revocations, other, reapplied), nil
 }
 
-// isDuplicate reports whether original is listed, and candidate, which a recovery source wrote, is an unlisted copy of it. A row
+// isDuplicate reports whether original is listed, and candidate, for which mayBeDuplicate holds, is an unlisted copy of it. A row
 // with another sequence or commit time may stand for another principal's revocation that this copy lacks.
 func (l *revocationLister) isDuplicate(candidate, original *history.Version) bool {
 	if l.isSuspect(candidate) || !l.isSuspect(original) || original.Deleted {
@@ -302,7 +308,7 @@ func (l *revocationLister) readHistory(ctx context.Context, key []byte) (version
 		versions = append(versions, version)
 	}
 	return slices.DeleteFunc(slices.Clone(versions), func(candidate *history.Version) bool {
-		return isRecoverySource(candidate.Principal) && slices.ContainsFunc(versions, func(original *history.Version) bool { return l.isDuplicate(candidate, original) })
+		return mayBeDuplicate(candidate) && slices.ContainsFunc(versions, func(original *history.Version) bool { return l.isDuplicate(candidate, original) })
 	}), nil
 }
 
@@ -346,7 +352,7 @@ func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 		return err
 	}
 	fields, err := account.replayFields(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)),
-		l.shard.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.isSuspect)
+		l.shard.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.newOriginClassifier(ctx))
 	if err != nil {
 		return err
 	}
@@ -363,11 +369,11 @@ func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 	return l.addRecord(ctx, record, revocation, fields.document)
 }
 
-// replayAccounts does not count it as a deletion that a reissue, which may be incomplete, has replaced a revoked account.
+// replayAccounts does not count it as a deletion that a reissue, which may be incomplete or rolled back, has replaced a revoked account.
 func (l *revocationLister) replayAccounts(ctx context.Context, name string) ([]*trustedAccount, error) {
-	accounts, err := replayAccounts(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.isSuspect)
+	accounts, err := replayAccounts(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.newOriginClassifier(ctx))
 	for _, account := range accounts {
-		if account.successor == nil || account.isStored {
+		if account.successor == nil || account.isStored && account.skipReason != skipDeleted {
 			continue
 		}
 		revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
@@ -427,7 +433,7 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 		CreateTime: convertTime(row.GetCreateTime()), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
 	}
 	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
-		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.isSuspect)
+		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
 	if err != nil {
 		return err
 	}

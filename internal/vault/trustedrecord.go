@@ -17,29 +17,34 @@ type versionScan = iter.Seq2[*history.Version, error]
 
 // trustedRecord is an account or a token with every archived write, except those of a suspect principal.
 type trustedRecord struct {
-	// skipReason is skipCreatedInInterval, skipDeleted or empty.
+	// skipReason is skipCreatedInInterval, skipUnknownWriter, skipDeleted or empty.
 	skipReason string
 	// firstSequence is that of the first write, or zero before it.
 	firstSequence uint64
 	// document is the newest version that a trusted write stored, or nil. Only applyWithDocument sets it.
 	document *history.Version
-	// isStored reports whether the record exists with the suspect writes too.
+	// isStored reports whether the record exists with the suspect writes and the rollbacks too.
 	isStored bool
 }
 
 // applyVersion adds the next version of the record's row, in which isStored says whether it holds this record. It reports
 // whether that is a write whose fields count.
-func (r *trustedRecord) applyVersion(version *history.Version, isStored, isSuspect bool) bool {
+func (r *trustedRecord) applyVersion(version *history.Version, isStored bool, origin versionOrigin) bool {
 	wasStored := r.isStored
 	switch r.isStored = isStored; {
 	case r.firstSequence == 0:
 		if isStored {
 			r.firstSequence = version.Sequence
 		}
-		if isStored && isSuspect {
+		if isStored && origin == originSuspect {
 			r.skipReason = skipCreatedInInterval
+		} else if isStored && origin == originUnknown {
+			r.skipReason = skipUnknownWriter
 		}
-	case isSuspect || r.skipReason == skipCreatedInInterval:
+	case origin == originSuspect || origin == originRollback || r.skipReason == skipCreatedInInterval || r.skipReason == skipUnknownWriter:
+	case isStored && origin == originUnknown:
+		r.skipReason = skipUnknownWriter
+		return true
 	case isStored:
 		r.skipReason = ""
 		return true
@@ -76,9 +81,9 @@ func (c *documentCursor) advanceTo(sequence uint64) *history.Version {
 }
 
 // applyWithDocument is applyVersion that also updates document, and reports whether the write stored one.
-func (r *trustedRecord) applyWithDocument(version *history.Version, isStored, isSuspect bool, documents *documentCursor) (isTrusted, hasDocument bool) {
+func (r *trustedRecord) applyWithDocument(version *history.Version, isStored bool, origin versionOrigin, documents *documentCursor) (isTrusted, hasDocument bool) {
 	document := documents.advanceTo(version.Sequence)
-	isTrusted, hasDocument = r.applyVersion(version, isStored, isSuspect), document != nil && document.Sequence == version.Sequence
+	isTrusted, hasDocument = r.applyVersion(version, isStored, origin), document != nil && document.Sequence == version.Sequence
 	if isTrusted && hasDocument || version.Sequence == r.firstSequence {
 		r.document = document
 	}
@@ -86,14 +91,18 @@ func (r *trustedRecord) applyWithDocument(version *history.Version, isStored, is
 }
 
 // replayToken applies a token's versions.
-func replayToken(versions, documentVersions versionScan, isSuspect func(*history.Version) bool) (*trustedRecord, error) {
+func replayToken(versions, documentVersions versionScan, classifyVersion originClassifier) (*trustedRecord, error) {
 	record, documents := new(trustedRecord), newDocumentCursor(documentVersions)
 	defer documents.stop()
 	for version, err := range versions {
 		if err != nil {
 			return nil, err
 		}
-		record.applyWithDocument(version, !version.Deleted, isSuspect(version), documents)
+		origin, err := classifyVersion(version)
+		if err != nil {
+			return nil, err
+		}
+		record.applyWithDocument(version, !version.Deleted, origin, documents)
 	}
 	return record, documents.err
 }
@@ -116,15 +125,15 @@ type trustedFields struct {
 }
 
 // replayFields reads the versions of the account's name again, through lastSequence.
-func (a *trustedAccount) replayFields(versions, documentVersions versionScan, isSuspect func(*history.Version) bool) (*trustedFields, error) {
+func (a *trustedAccount) replayFields(versions, documentVersions versionScan, classifyVersion originClassifier) (*trustedFields, error) {
 	fields, documents := new(trustedFields), newDocumentCursor(documentVersions)
 	defer documents.stop()
-	err := visitAccountRows(versions, func(version *history.Version, row *logentry.AccountRow) {
+	err := visitAccountRows(versions, classifyVersion, func(version *history.Version, row *logentry.AccountRow, origin versionOrigin) {
 		if version.Sequence > a.lastSequence {
 			return
 		}
 		isStored := !version.Deleted && row.GetUid() == a.uid
-		if isTrusted, hasDocument := fields.applyWithDocument(version, isStored, isSuspect(version), documents); isTrusted {
+		if isTrusted, hasDocument := fields.applyWithDocument(version, isStored, origin, documents); isTrusted {
 			fields.applyFields(fields.lastRow, row, version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT && !hasDocument)
 		} else if isStored && fields.row == nil {
 			fields.row = proto.CloneOf(row)
@@ -136,7 +145,7 @@ func (a *trustedAccount) replayFields(versions, documentVersions versionScan, is
 	return fields, cmp.Or(err, documents.err)
 }
 
-func visitAccountRows(versions versionScan, visit func(*history.Version, *logentry.AccountRow)) error {
+func visitAccountRows(versions versionScan, classifyVersion originClassifier, visit func(*history.Version, *logentry.AccountRow, versionOrigin)) error {
 	for version, err := range versions {
 		if err != nil {
 			return err
@@ -145,7 +154,11 @@ func visitAccountRows(versions versionScan, visit func(*history.Version, *logent
 		if err := row.UnmarshalVT(version.Value); err != nil {
 			return fmt.Errorf("decode account=%q: %w", version.Name, err)
 		}
-		visit(version, row)
+		origin, err := classifyVersion(version)
+		if err != nil {
+			return err
+		}
+		visit(version, row, origin)
 	}
 	return nil
 }
@@ -166,13 +179,13 @@ func (a *trustedFields) applyFields(before, after *logentry.AccountRow, setsAcce
 }
 
 // replayAccounts returns the accounts that a name has had, oldest first.
-func replayAccounts(versions versionScan, isSuspect func(*history.Version) bool) (accounts []*trustedAccount, err error) {
+func replayAccounts(versions versionScan, classifyVersion originClassifier) (accounts []*trustedAccount, err error) {
 	var current *trustedAccount
 	byUID := map[uint64]*trustedAccount{}
-	err = visitAccountRows(versions, func(version *history.Version, row *logentry.AccountRow) {
+	err = visitAccountRows(versions, classifyVersion, func(version *history.Version, row *logentry.AccountRow, origin versionOrigin) {
 		previous, isReplaced := current, current != nil && current.isStored && row.GetUid() != current.uid
 		if current != nil && (version.Deleted || row.GetUid() != current.uid) {
-			current.applyVersion(version, false, isSuspect(version))
+			current.applyVersion(version, false, origin)
 		}
 		if version.Deleted {
 			return
@@ -181,7 +194,7 @@ func replayAccounts(versions versionScan, isSuspect func(*history.Version) bool)
 			current = &trustedAccount{uid: row.GetUid()}
 			accounts, byUID[row.GetUid()] = append(accounts, current), current
 		}
-		current.applyVersion(version, true, isSuspect(version))
+		current.applyVersion(version, true, origin)
 		if current.lastSequence = version.Sequence; isReplaced && previous.skipReason == skipDeleted {
 			previous.successor = current
 		}

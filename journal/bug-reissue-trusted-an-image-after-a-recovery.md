@@ -1,0 +1,13 @@
+# After a recovery, a reissue restored the thief's scope and document
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** A stolen token added a scope, overwrote the document and revoked the account. A forced recovery lost the operator's restore, or only the thief's second write. `token reissue` then recreated the account with the thief's changes.
+
+**Cause.** A version from an image has no principal, so the list took it for another principal's write. The same mistake trusted a thief's write in a gap, and undid an archived deletion that the recovery had lost.
+
+**Fix.** `vault/versionorigin.go` classifies each version from the start of the interval on. An image's row that equals an earlier version is a rollback, and changes no field. Any other that may have been written since that start gives the record, and an account's tokens, the `skip_reason` `unknown_writer`. So does an entry whose previous state the vault lacks.
+
+**Tests.** `TestRevocationListOmitsSuspectChangesThatARecoveryReinstates`, `TestRevocationListKeepsADeletionThatARecoveryLost` and `TestRevocationListSkipsRecordsWithAnUnknownWriter` fail without the fix.
+
+**Cost.** A legitimate write in a gap needs the operator's review too. The list reads a row's history again for each image that changes the row.
