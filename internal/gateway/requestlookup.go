@@ -110,9 +110,28 @@ type lookupResult struct {
 	unresolvedSecrets []byte
 	// stores has an element for each time that a store was asked.
 	stores []*session
+	// answeredStoreIDs has an element for each answer.
+	answeredStoreIDs []uint64
 }
 
-// lookUpRequestID repeats searchShards until every shard is searched, because all stores seem silent after a pause or a start of
+// isComplete reports whether every shard is searched, and a majority of its stores has answered. A minority may have missed both
+// the reservation and the row of a request, as the gateway's local store has after a pause of their process.
+func (r *lookupResult) isComplete(current *nodepb.Topology) bool {
+	for _, placement := range current.GetShards() {
+		answerCount := 0
+		for _, storeID := range placement.GetStoreIds() {
+			if slices.Contains(r.answeredStoreIDs, storeID) {
+				answerCount++
+			}
+		}
+		if 2*answerCount <= len(placement.GetStoreIds()) {
+			return false
+		}
+	}
+	return !slices.Contains(r.isSearched, false)
+}
+
+// lookUpRequestID repeats searchShards until the result is complete, because all remote stores seem silent after a pause or a start of
 // the gateway. It waits for the first answer as long as a write waits for a leader. silenceTimeout after that it disregards the
 // remaining shards, so that a write depends only on its own.
 func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) lookupResult {
@@ -124,7 +143,7 @@ func (c *writeCall) lookUpRequestID(lookup *nodepb.RequestLookup) lookupResult {
 	}
 	for {
 		wasAnswered := result.isAnswered
-		if c.searchShards(lookup, shards, &result); result.isReused || result.isContended || !slices.Contains(result.isSearched, false) {
+		if c.searchShards(lookup, shards, &result); result.isReused || result.isContended || result.isComplete(c.gateway.options.Topology.Get()) {
 			return result
 		}
 		if result.isAnswered && !wasAnswered {
@@ -179,7 +198,7 @@ func (c *writeCall) askStores(lookup *nodepb.RequestLookup, shardsByStore map[ui
 			failedStores = append(failedStores, storeID)
 			continue
 		}
-		result.isAnswered = true
+		result.isAnswered, result.answeredStoreIDs = true, append(result.answeredStoreIDs, storeID)
 		for _, number := range shardsByStore[storeID] {
 			result.isSearched[number] = true
 		}
