@@ -68,7 +68,7 @@ func TestAdminTokenIsLimitedToItsPrefix(t *testing.T) {
 		client.IssueToken{Account: "payments/admin"},
 		client.RotateToken{TokenID: adminToken.TokenID},
 	} {
-		_, err := admin.Write(c.ctx, operation)
+		err := c.writeUntilAnswered(admin, operation)
 		require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err), "operation=%#v, error=%v", operation, err)
 	}
 	c.requireValid(outside.Token)

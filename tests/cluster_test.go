@@ -139,6 +139,14 @@ func callUntilAnswered[Response any](c *testCluster, call func() (Response, erro
 	return response, err
 }
 
+// writeUntilAnswered is for a write that may be rejected, and that may take effect twice. After an attempt without an answer,
+// the client reports an unknown outcome instead of a rejection that no shard has recorded.
+func (c *testCluster) writeUntilAnswered(writer *client.Client, operation client.Operation) error {
+	c.t.Helper()
+	_, err := callUntilAnswered(c, func() (client.WriteResult, error) { return writer.Write(c.ctx, operation) })
+	return err
+}
+
 // checkUntilAnswered is for a client of one gateway, which returns a refusal instead of retrying it.
 func (c *testCluster) checkUntilAnswered(registryClient *client.Client, secret string) client.CheckResult {
 	c.t.Helper()

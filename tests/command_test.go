@@ -80,8 +80,23 @@ func (r commandRunner) buildCommand(args ...string) *exec.Cmd {
 	return command
 }
 
-// runText requires the exit code and returns both output streams.
+// unsettledRejectionMessage marks a rejected write whose outcome is unknown, because the client had left a slow gateway.
+const unsettledRejectionMessage = "an attempt got no answer, and another was rejected"
+
+// runText requires the exit code and returns both output streams. If that code is a rejection's, it repeats the command
+// while the output has unsettledRejectionMessage.
 func (r commandRunner) runText(expectedExitCode int, args ...string) (stdout, stderr string) {
+	r.t.Helper()
+	expectsRejection := expectedExitCode == exitFailure || expectedExitCode == exitDenied
+	exitCode, stdout, stderr := r.runProcess(args...)
+	for expectsRejection && exitCode == exitUnavailable && strings.Contains(stdout+stderr, unsettledRejectionMessage) {
+		exitCode, stdout, stderr = r.runProcess(args...)
+	}
+	require.Equal(r.t, expectedExitCode, exitCode, "tessaly %q\n%s%s", args, stdout, stderr)
+	return stdout, stderr
+}
+
+func (r commandRunner) runProcess(args ...string) (exitCode int, stdout, stderr string) {
 	r.t.Helper()
 	command := r.buildCommand(args...)
 	var stdoutBuffer, stderrBuffer bytes.Buffer
@@ -90,8 +105,7 @@ func (r commandRunner) runText(expectedExitCode int, args ...string) (stdout, st
 	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
 		require.NoError(r.t, err)
 	}
-	require.Equal(r.t, expectedExitCode, command.ProcessState.ExitCode(), "tessaly %q\n%s%s", args, &stdoutBuffer, &stderrBuffer)
-	return stdoutBuffer.String(), stderrBuffer.String()
+	return command.ProcessState.ExitCode(), stdoutBuffer.String(), stderrBuffer.String()
 }
 
 // decodeJSON runs the command with --json, and requires that stdout is one JSON document.

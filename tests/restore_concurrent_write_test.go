@@ -40,7 +40,7 @@ func TestBlockLastsUntilEveryShardHasFinished(t *testing.T) {
 	c.waitForArchive(target)
 	countAcceptedWrites := func() (count int) {
 		for index := range accountCount {
-			if _, err := cleanup.Write(c.ctx, client.UpdateAccount{Name: formatBulkName(index), Disabled: new(true)}); err == nil {
+			if err := c.writeUntilAnswered(cleanup, client.UpdateAccount{Name: formatBulkName(index), Disabled: new(true)}); err == nil {
 				count++
 			} else {
 				require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))

@@ -170,7 +170,7 @@ func TestRestoreOfOnePrincipalsChanges(t *testing.T) {
 
 	principal := "token:" + admin.TokenID
 	jobID := c.liveRunner.runRestoreCommand(exitSuccess, "open", "--yes", "--prefix", "app/", "--to", formatTime(target), "--changed-by", principal, "--block", principal).JobID
-	_, err = cleanup.Write(c.ctx, client.CreateAccount{Name: "app/blocked"})
+	err = c.writeUntilAnswered(cleanup, client.CreateAccount{Name: "app/blocked"})
 	require.Equal(t, client.ReasonPermissionDenied, client.ReasonOf(err))
 	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--wait")
 	require.Equal(t, []string{"app/by-job"}, c.listAccountNames("app/"))
