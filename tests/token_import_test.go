@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/dataset"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
@@ -43,12 +44,35 @@ func (c *testCluster) importToken(imported client.ImportedToken) client.ImportRe
 	return results[0]
 }
 
+// requireImport accepts ImportExisting for ImportImported only if an attempt of this call has created the token. An import
+// has no request ID, so that is the result of a repeated attempt.
 func (c *testCluster) requireImport(expected client.ImportOutcome, imported client.ImportedToken) client.ImportResult {
 	c.t.Helper()
+	earliestCreateTime := time.Now().Add(-clock.MaxSkew)
 	result := c.importToken(imported)
 	require.NoError(c.t, result.Err)
+	if expected == client.ImportImported && result.Outcome == client.ImportExisting {
+		record, err := c.operator.GetToken(c.ctx, result.TokenID)
+		require.NoError(c.t, err)
+		require.GreaterOrEqual(c.t, record.CreateTime, earliestCreateTime, "token_id=%s existed before the import", result.TokenID)
+		result.Outcome = client.ImportImported
+	}
 	require.Equal(c.t, expected, result.Outcome)
 	return result
+}
+
+func TestOnlyTheFirstAttemptOfAnImportReportsImported(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	var imported client.ImportedToken
+	// Each call has a new secret, until one needs a single attempt.
+	c.waitUntil(func() error {
+		imported = describeImport(ledgerAccount, fmt.Sprint("secret-", time.Now().UnixNano()))
+		result := c.importToken(imported)
+		require.NoError(t, result.Err)
+		return expectTrue(result.Outcome == client.ImportImported, "outcome=%s, expected %s", result.Outcome, client.ImportImported)
+	})
+	c.requireImport(client.ImportExisting, imported)
 }
 
 func TestImportedTokensOnEveryProtocol(t *testing.T) {
