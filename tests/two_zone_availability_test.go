@@ -69,7 +69,6 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 			return errors.Join(c.KillNodes("c1"), c.StopNodes("a1"), c.KillNodes("b1"))
 		},
 		"zone fails before the witness returns": func(c *testCluster) error {
-			c.waitUntilAbleToSeal()
 			require.NoError(c.t, c.KillNodes("b1"))
 			c.waitForMetric("c1", "tessaly_raft_received_witness_limits", 1)
 			require.NoError(c.t, c.KillNodes("c1"))
@@ -83,8 +82,8 @@ func TestRebootWhileAZoneIsDownNeedsNoOperator(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, devcluster.Options{ShardCount: 1})
-			c.waitUntilVerified(c.listGateways()...)
 			subject := c.createAccountWithToken(ledgerAccount)
+			c.waitUntilAbleToSeal()
 			require.NoError(t, interrupt(c))
 			if name != "witness stays down" {
 				require.NoError(t, c.ClearRuntimeDirectory("a1"))
