@@ -63,6 +63,8 @@ func (c *agingCluster) skipDay() {
 	c.stepVaultClock(0)
 	for _, name := range stores {
 		require.NoError(c.t, c.SetStartClockOffset(name, c.elapsed))
+		// The monotonic clock skips no day. Without a reboot, two stores would follow their earlier agreed time until the third is up.
+		require.NoError(c.t, c.ClearRuntimeDirectory(name))
 	}
 	c.startNodes(stores...)
 	require.NoError(c.t, c.WaitUntilReady(c.ctx))
