@@ -160,20 +160,32 @@ func TestVaultNodeIsRemovedAndAddedUnderLoad(t *testing.T) {
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 12})
 	load := c.startSteadyLoad()
-	require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
-	for shard := range uint32(c.Manifest().ShardCount) {
-		require.NoError(t, c.TransferLeader(c.ctx, shard, "a1"))
-	}
-	for _, name := range c.listGateways() {
+	restartNode := func(name string) (leaders []string) {
 		require.NoError(t, c.StopNodes(name))
 		if name == "a1" {
 			c.waitForNoLeaders(name)
-			require.Subset(t, c.GetLeaders(c.ctx), []string{"b1", "c1"})
+			leaders = c.GetLeaders(c.ctx)
 		}
 		load.waitForProgress()
 		c.startNodes(name)
 		c.waitUntilHealthy()
+		return leaders
 	}
+	// A handover avoids a store that has just been late, so a1 restarts again if one store got every shard.
+	const maxHandoverCount = 3
+	var leaders []string
+	for range maxHandoverCount {
+		require.NoError(t, c.SetBalancingSuspended(c.ctx, true))
+		for shard := range uint32(c.Manifest().ShardCount) {
+			require.NoError(t, c.TransferLeader(c.ctx, shard, "a1"))
+		}
+		if leaders = restartNode("a1"); slices.Contains(leaders, "b1") && slices.Contains(leaders, "c1") {
+			break
+		}
+	}
+	require.Subset(t, leaders, []string{"b1", "c1"})
+	restartNode("b1")
+	restartNode("c1")
 	load.finish("a1")
 }
 
