@@ -1,0 +1,23 @@
+# Process tests that failed when a node stalled
+
+**Found by** a run with the race detector on an overloaded machine, and by model-run repetitions of `./tests`. Some of those stopped each node process
+for 250 to 500 ms at random, on average every 1.5 to 4 s. No cause was a new bug of the product.
+
+## Fixed in the tests
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestBlockLastsUntilEveryShardHasFinished`, `TestRestoreOfOnePrincipalsChanges`, `TestCommandsWithAnAdminToken`, `TestBadCommandLinesChangeNothing` | The client leaves a silent gateway. A rejection by the next one that no shard records leaves the outcome unknown, so the reason is `UNAVAILABLE`. | The write or command is repeated until it is answered, and the same reason is required. |
+| `TestRecoveredShardTakesRevocationsFromTheOtherShards`, `TestTokenCommandsWithInputAsPeopleHaveIt`, and any other caller of `requireImport` | An import has no request ID, so a repeated attempt reports the token as existing. | That is accepted only for a token that was created during the call. `TestOnlyTheFirstAttemptOfAnImportReportsImported` requires both outcomes. |
+| `TestRetentionOverTwentyDaysAndClockJumps` | A skipped day moved the wall clocks, but not the agreed time of the boot. Two stores that elected a leader before they reached the third committed at the earlier day, and the vault rightly reported `clock_mismatch`. | Each skipped day is a reboot. |
+| `TestOverloadRefusesWritesButNoRevocation/lease` | The overloaded gateway had a lease on only one of three shards, and its own store led one. That fits the known issue of probations on saturated CPUs; the log does not show probations. | A probation until 30 s before the timeout is an allowed failure, also after the flood and the replacement of a gateway. A missing lease without a probation fails. |
+| `TestRollingRestartFailsNoRequest` | A handover avoids a store that has just been late, so the other one got every shard. | Up to three handovers, of which one must reach both stores. |
+| `TestRebootWhileAZoneIsDownNeedsNoOperator` | Read in the code, and not seen: a witness limit from a slow start prevents a seal, so the expected failure would not show. | Every case waits until the limits are withdrawn. |
+
+## Not changed
+
+- `TestRestoreResumesAfterEveryVaultNodeIsKilled` reached its timeout of 3 minutes twice with the race detector on overloaded cores. Once its preparation took 160 s, and
+  every shard then resumed from its cursor. The other run ended during the preparation. With about four cores for each cluster, as in CI, it takes 47 s.
+  The other tests of `startBulkRestore` prepare in the same way.
+- While the stalls continued, one cluster never spread its leaders at its start, and the gateway of `TestCrashedGatewayServesWithoutLeasesDuringItsProbation`
+  did not return to its leases. Inferred: each stall extended a probation.
