@@ -65,6 +65,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Deletes freed no space on a full disk](bug-deletes-free-no-space.md)
 - [An operator that the stores denied could open and cancel restores](bug-denied-operator-opens-restore.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
+- [A revocation by SHA-256 was acknowledged, and its native token stayed valid](bug-digest-revocation-after-a-refusal.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
@@ -93,7 +94,9 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [Unread HTTP/2 control frames were outside the memory budgets](bug-http2-control-frames-unbounded.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
 - [The check of an image repeated for ever, or waited without an alarm](bug-image-check-repeated-or-waited-silently.md)
+- [An import stored U+FFFD for an unpaired surrogate](bug-import-alters-unpaired-surrogate.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
+- [An imported token had every scope of its account, and no audience](bug-imported-token-gained-every-scope.md)
 - [A vault node used the index of another manifest chain](bug-index-of-another-chain.md)
 - [`--expected-revision 010` meant revision 8](bug-integer-flags-were-octal.md)
 - [An invalid TLS file blocked new entries of the deny list](bug-invalid-tls-file-blocks-deny-list.md)
@@ -115,6 +118,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
 - [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
 - [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
+- [The migration guide did not say that it omits tokens with null scopes](bug-migration-guide-omits-null-scopes.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
@@ -133,6 +137,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [One store with a wrong clock made every gateway refuse valid tokens](bug-one-wrong-clock-refuses-checks.md)
 - [Only the command line required every copy's revocations](bug-only-cli-required-every-copy.md)
 - [An opaque request target bypassed Traefik's admin route](bug-opaque-target-bypassed-the-admin-scope.md)
+- [One Go client executed a chosen request ID twice](bug-overlapping-repeat-runs-twice.md)
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
 - [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
@@ -163,11 +168,13 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A refilled or divided copy forgot holds and extended retention](bug-refilled-copy-lost-its-policy.md)
 - [Reflection without a credential stopped the cluster](bug-reflection-without-a-credential.md)
 - [A refused import bound its secret for good](bug-refused-import-binds-its-secret.md)
+- [The refused repeat of a write to an imported token exited as denied](bug-refused-lookup-hides-unknown-outcome.md)
 - [The refused repeat of a committed write was reported as rejected](bug-refused-repeat-reported-as-rejected.md)
 - [A repeated reissue ignored a corrected `--max-ttl`](bug-reissue-ignores-a-corrected-max-ttl.md)
 - [A reissue undid other later writes, and missed a restored account](bug-reissue-missed-other-later-writes.md)
 - [A reissue restored the thief's changes](bug-reissue-restores-the-suspects-changes.md)
 - [After a recovery, a thief's revocations were listed as `revoked_by_others`](bug-reissue-skipped-reapplied-revocations.md)
+- [After a recovery, a reissue restored the thief's scope and document](bug-reissue-trusted-an-image-after-a-recovery.md)
 - [A reissue undid later disables and deletes](bug-reissue-undoes-later-writes.md)
 - [An import that was reported as rejected committed later](bug-rejected-import-commits-later.md)
 - [A rejected request revoked a secret](bug-rejected-request-writes-tombstone.md)
@@ -186,6 +193,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [An abandoned replica revoked a restored token](bug-replica-revoked-a-restored-token.md)
 - [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
 - [A reused request ID was executed after a pause of one gateway](bug-request-id-lookup-asked-no-store.md)
+- [A reused request ID was executed after a pause of a node that is gateway and store](bug-request-id-lookup-trusted-the-local-store.md)
 - [A reused request ID was executed on other shards](bug-request-id-reused-across-shards.md)
 - [A gateway that had never been ready kept its connections](bug-restarted-gateway-keeps-connections.md)
 - [A restarted store reported its full disk as free](bug-restarted-store-reported-free-space.md)
@@ -220,9 +228,11 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
+- [A space inside quotes left an imported secret valid](bug-space-inside-quotes-ends-unwrapping.md)
 - [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
 - [A stalled refill delayed lost revocations](bug-stalled-refill-delayed-revocations.md)
 - [Writes to a stalled shard blocked those to the others](bug-stalled-shard-keeps-cpu-shares.md)
+- [A leader with a stalled snapshot read tried one handover](bug-stalled-snapshot-handover.md)
 - [A snapshot with a stalled disk never ended](bug-stalled-snapshots.md)
 - [One stalled upload stopped a shard's archiving](bug-stalled-upload-stopped-archiving.md)
 - [The client probed its standby once](bug-standby-probed-once.md)
@@ -258,6 +268,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [`verify` misjudged expiry after a step of the machine's clock](bug-verify-misjudged-expiry-after-a-clock-step.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
 - [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
+- [Each default rotation loses the previous write's latency](bug-write-latency-shortens-rotated-lifetime.md)
 - [The comparison across a gap misjudged images](bug-wrong-image-before-a-recovery.md)
 - [A wrong image was confirmed by a copy of itself](bug-wrong-image-confirmed-itself.md)
 - [A wrong image without earlier history was never detected](bug-wrong-image-without-earlier-history.md)
