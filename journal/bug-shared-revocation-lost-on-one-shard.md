@@ -56,7 +56,7 @@ A creation time in each token's marker was considered instead. Every new leader 
 A release before 31139cc recorded no commit time in a prefix's row, so that was never sent. Those releases wrote no wildcards.
 
 **Fix.** The store takes the time from the entry at the row's sequence, in its Raft log or saved entries, if that entry wrote the row (`TestPrefixRevocationOfAnotherShardIsMergedWithoutACommitTime`, `TestEntryFinderReadsTheLogOfAnEarlierProcess`).
-On processes, with a revocation that 3c33107 wrote, the token was valid after the acceptance without the fix and revoked with it, in one run each. A scan reads the log for each such row.
+On processes, with a revocation that 3c33107 wrote, the token was valid after the acceptance without the fix and revoked with it, in one run each. The first version read the log for each such row, which [made the acceptance time out](bug-acceptance-timed-out-on-old-prefix-rows.md).
 
 **Open** once every store has truncated the entry, which takes the vault's acknowledgement and `raft.retained_log_size` of later writes (`TestPrefixRevocationWithoutACommitTimeIsMergedAfterLogTruncation`, expected to fail).
 Sending the row anyway would let a revocation that was interrupted months ago revoke every token issued since. The vault has the time, but asking it needs a new call, which was not built.

@@ -51,6 +51,12 @@ func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevoc
 	if err != nil {
 		return nil, err
 	}
+	// The evaluation of a rotation scans the restore jobs, and a scan omits the entries that are not applied.
+	if len(request.GetRotations()) > 0 {
+		if err := s.waitForCommittedEntries(ctx, request.GetShard()); err != nil {
+			return nil, err
+		}
+	}
 	var row *logentry.RecoveryRow
 	task.ByteCount += request.SizeVT()
 	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (outcome registry.Outcome, err error) {
@@ -102,25 +108,38 @@ func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*lo
 	return tombstones, err
 }
 
-// newEntryFinder reads the log of the shard's replica, and its saved entries.
-func (s *Store) newEntryFinder(shard uint32) registry.EntryFinder {
-	return func(sequence uint64) (*logentry.Entry, error) {
-		cursor := logCursor{replica: s.getReplica(shard), sequence: sequence}
-		if cursor.replica == nil {
-			return nil, nil
+// newEntryFinder reads the log of the shard's replica, and its saved entries, until ctx ends. It caches the entries of its
+// last read, so calls in sequence order read each entry once.
+func (s *Store) newEntryFinder(ctx context.Context, shard uint32) registry.EntryFinder {
+	source := s.getReplica(shard)
+	var cached [][]byte
+	var firstCachedSequence, firstLogSequence uint64
+	readEntries := func(sequence uint64) (_ [][]byte, err error) {
+		if firstLogSequence == 0 {
+			if firstLogSequence, err = source.findFirstSequence(); err != nil {
+				return nil, err
+			}
 		}
 		// Most such entries are truncated, which this shows without a search of the log.
-		var entries [][]byte
-		start, err := cursor.replica.findRunStart(sequence)
-		if err == nil && start <= sequence {
-			entries, err = cursor.readNextOrSaved()
+		if sequence < firstLogSequence {
+			return s.savedLog.readEntries(shard, sequence)
 		}
-		if len(entries) > 0 {
-			return logentry.Decode(entries[0])
-		} else if errors.Is(err, errTruncated) || errors.Is(err, multiraft.ErrStopped) {
-			return nil, nil
+		return (&logCursor{replica: source, sequence: sequence}).readNextOrSaved()
+	}
+	return func(sequence uint64) (*logentry.Entry, error) {
+		if err := ctx.Err(); err != nil || source == nil {
+			return nil, err
 		}
-		return nil, err
+		if sequence < firstCachedSequence || sequence-firstCachedSequence >= uint64(len(cached)) {
+			entries, err := readEntries(sequence)
+			if errors.Is(err, errTruncated) || errors.Is(err, multiraft.ErrStopped) {
+				return nil, nil
+			} else if len(entries) == 0 {
+				return nil, err
+			}
+			cached, firstCachedSequence = entries, sequence
+		}
+		return logentry.Decode(cached[sequence-firstCachedSequence])
 	}
 }
 
@@ -130,7 +149,7 @@ func (s *Store) ScanCommittedSharedRevocations(ctx context.Context, shard uint32
 		return err
 	}
 	return s.readView(shard, func(view *statedb.View) error {
-		return registry.ScanSharedRevocations(view, s.newEntryFinder(shard), afterTime, visit)
+		return registry.ScanSharedRevocations(view, s.newEntryFinder(ctx, shard), afterTime, visit)
 	})
 }
 
@@ -146,7 +165,7 @@ func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visi
 	for shard := range s.options.Topology.Get().GetShardCount() {
 		view, err := s.db.NewView(shard)
 		if err == nil {
-			err = registry.ScanSharedRevocations(view, s.newEntryFinder(shard), afterTime, visit)
+			err = registry.ScanSharedRevocations(view, s.newEntryFinder(ctx, shard), afterTime, visit)
 			view.Close()
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -89,8 +90,9 @@ func (f *rotationFinder) isCopyOf(candidate, old *tokenRecord) bool {
 		(candidate.row.GetRevision() != candidate.row.GetCreatedSequence() || bytes.Equal(document, oldDocument))
 }
 
-// reapplyRotation does nothing unless the shard has the token, no write has revoked or deleted it, and the replacement is unknown. That
-// keeps its sequence, so every later revocation of a name covers it. It reports whether it has applied the rotation.
+// reapplyRotation does nothing unless the shard has the token, no write has revoked or deleted it, no restore covers the rotation,
+// and the replacement is unknown. That keeps its sequence, so every later revocation of a name covers it. It reports whether
+// it has applied the rotation. The old token's revocation also arrives as a row of its own.
 func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *logentry.RecoveryRow) (bool, error) {
 	oldID, oldErr := ParseTokenID("token_id", rotation.GetTokenId())
 	id, err := ParseTokenID("new_token_id", rotation.GetNewTokenId())
@@ -109,6 +111,9 @@ func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *loge
 	firstMutation, row := len(r.mutations), old.row
 	row.Imported, row.CreatedSequence = false, min(rotation.GetCreatedSequence(), recovery.GetStartSequence())
 	row.Revision, row.CreateTime = r.Sequence, rotation.GetCreateTime()
+	if r.isRemovedByRestore(old.account, row) {
+		return false, nil
+	}
 	r.putRow(logentry.IDKey(logentry.KindTokenRevocation, oldID), &logentry.RevocationRow{Sequence: row.GetCreatedSequence(), Reapplied: true})
 	replacement := &tokenRecord{id: id, account: old.account, uid: old.uid}
 	r.putRow(replacement.buildKey(logentry.KindToken), row)
@@ -118,6 +123,37 @@ func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *loge
 	}
 	r.recordOperation(old.account, firstMutation)
 	return true, nil
+}
+
+// isRemovedByRestore reports whether an open or finished job would remove the account's token, had the shard not lost it.
+func (r *restorer) isRemovedByRestore(account string, row *logentry.TokenRow) (isRemoved bool) {
+	coversToken := func(job *logentry.RestoreJobRow) bool {
+		names, err := ResolveKeyRange(job.GetSpecification().GetRange())
+		return err == nil && names.Contains(account) && isWriteRevertedBy(job, row.GetCreatedSequence(), row.GetCreateTime())
+	}
+	// The scan may omit a job that has just been opened.
+	if fence := r.findFence(account); fence != nil && coversToken(r.getJob(fence.GetJobId())) {
+		return true
+	}
+	r.scanRows(logentry.SingletonKey(logentry.KindRestoreJob), logentry.SingletonKey(logentry.KindRestoreJob+1), func(key, value []byte) bool {
+		job := new(logentry.RestoreJobRow)
+		isRemoved = r.decodeRow(key, value, job) && coversToken(job)
+		return !isRemoved
+	})
+	return isRemoved
+}
+
+// isWriteRevertedBy reports whether a write lies between the target time and the fence of a job that is not cancelled.
+func isWriteRevertedBy(job *logentry.RestoreJobRow, sequence uint64, commitTime int64) bool {
+	return job.GetState() != tessalyv1.RestoreState_RESTORE_STATE_CANCELLED && sequence < job.GetFenceSequence() &&
+		job.GetSpecification().GetTargetTime().AsTime().Before(time.Unix(0, commitTime))
+}
+
+// mayRevertLostWrites reports whether isRemovedByRestore still needs the job. An abandoned replica can return at any time.
+func (t *transaction) mayRevertLostWrites(job *logentry.RestoreJobRow) bool {
+	return slices.ContainsFunc(ListRecoveries(t.getRecovery()), func(recovery *logentry.RecoveryRow) bool {
+		return isWriteRevertedBy(job, recovery.GetStartSequence(), max(recovery.GetMissingUntil(), recovery.GetStartTime()))
+	})
 }
 
 // repeatLostRotation answers the rotation of a token whose revocation a recent recovery had lost. That may be this request's

@@ -2,8 +2,10 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -22,34 +24,66 @@ type EntryFinder func(sequence uint64) (*logentry.Entry, error)
 // earlier release has no commit time, and is omitted unless findEntry has its entry.
 func ScanSharedRevocations(reader Reader, findEntry EntryFinder, afterTime int64, visit func(*logentry.Row) error) error {
 	t := transaction{reader: reader}
-	visitRow := func(key, value []byte) bool {
-		if logentry.KindOf(key) == logentry.KindTokenRevocation && !t.parseKey(key).TokenID.IsWildcardID() {
-			return true
-		}
-		var row logentry.RevocationRow
-		if t.decodeRow(key, value, &row); row.GetCommitTime() == 0 {
-			entry, err := findEntry(row.GetSequence())
-			t.recordError(err)
-			// A merged revocation has the sequence of another history.
-			if slices.ContainsFunc(entry.GetMutations(), func(mutation *logentry.Mutation) bool { return bytes.Equal(mutation.GetKey(), key) }) {
-				row.CommitTime = entry.GetCommitTime()
-			}
-		}
-		if row.GetCommitTime() <= afterTime {
-			return true
+	sendRow := func(key []byte, row *logentry.RevocationRow) {
+		if t.err != nil || row.GetCommitTime() <= afterTime {
+			return
 		}
 		shared, err := (&logentry.RevocationRow{CommitTime: row.GetCommitTime(), RevokerPrefixes: row.GetRevokerPrefixes(), RequestHashes: row.GetRequestHashes()}).MarshalVT()
 		if err == nil {
 			err = visit(&logentry.Row{Key: bytes.Clone(key), Value: shared})
 		}
 		t.recordError(err)
-		return err == nil
+	}
+	var rowsWithoutTime []keyedRevocation
+	visitRow := func(key, value []byte) bool {
+		if logentry.KindOf(key) == logentry.KindTokenRevocation && !t.parseKey(key).TokenID.IsWildcardID() {
+			return true
+		}
+		row := new(logentry.RevocationRow)
+		if t.decodeRow(key, value, row); row.GetCommitTime() == 0 {
+			rowsWithoutTime = append(rowsWithoutTime, keyedRevocation{bytes.Clone(key), row})
+		} else {
+			sendRow(key, row)
+		}
+		return t.err == nil
 	}
 	t.scanRows(logentry.SingletonKey(logentry.KindPrefixRevocation), logentry.SingletonKey(logentry.KindPrefixRevocation+1), visitRow)
 	// No ID has a later expiry than a digest ID, and the expiry orders the keys.
 	firstID := token.Digest{}.BuildID(0, token.Digest{}.ID().Expiry())
 	t.scanRows(logentry.IDKey(logentry.KindTokenRevocation, firstID), logentry.SingletonKey(logentry.KindTokenRevocation+1), visitRow)
+	t.fillCommitTimes(rowsWithoutTime, findEntry, afterTime)
+	for _, revocation := range rowsWithoutTime {
+		sendRow(revocation.key, revocation.row)
+	}
 	return t.err
+}
+
+type keyedRevocation struct {
+	key []byte
+	row *logentry.RevocationRow
+}
+
+// fillCommitTimes sorts revocations by sequence, and sets the commit time of each whose entry is known and committed after afterTime.
+func (t *transaction) fillCommitTimes(revocations []keyedRevocation, findEntry EntryFinder, afterTime int64) {
+	slices.SortFunc(revocations, func(a, b keyedRevocation) int { return cmp.Compare(a.row.GetSequence(), b.row.GetSequence()) })
+	readEntry := func(revocation keyedRevocation) *logentry.Entry {
+		entry, err := findEntry(revocation.row.GetSequence())
+		t.recordError(err)
+		return entry
+	}
+	isTooOld := func(entry *logentry.Entry) bool { return entry != nil && entry.GetCommitTime() <= afterTime }
+	for len(revocations) > 0 && t.err == nil {
+		first := revocations[0]
+		revocations = revocations[1:]
+		if entry := readEntry(first); isTooOld(entry) {
+			// Commit times increase with the sequence. An unknown entry can only make the search skip fewer rows.
+			skipCount := sort.Search(len(revocations), func(index int) bool { return !isTooOld(readEntry(revocations[index])) })
+			revocations = revocations[skipCount:]
+		} else if slices.ContainsFunc(entry.GetMutations(), func(mutation *logentry.Mutation) bool { return bytes.Equal(mutation.GetKey(), first.key) }) {
+			// The key is compared because a merged revocation has the sequence of another history.
+			first.row.CommitTime = entry.GetCommitTime()
+		}
+	}
 }
 
 // GetSharedLossInterval returns the commit times (after, through] of the other shards' revocations whose part on this shard the

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,4 +53,48 @@ func TestPrefixRevocationOfAnotherShardIsMergedWithoutACommitTime(t *testing.T) 
 func TestPrefixRevocationWithoutACommitTimeIsMergedAfterLogTruncation(t *testing.T) {
 	state := mergePrefixWithoutCommitTime(t, func(*logentry.Entry) *logentry.Entry { return nil })
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked, state) })
+}
+
+// scanRowsWithoutCommitTimes scans a row for each sequence in [1, 1000], whose entry has that sequence as its commit time.
+func scanRowsWithoutCommitTimes(t *testing.T, afterTime int64, hasEntry func(sequence uint64) bool) (commitTimes []int64, lookupCount int) {
+	f, entries := newFixture(t), map[uint64]*logentry.Entry{}
+	for sequence := uint64(1); sequence <= 1000; sequence++ {
+		row := buildRevocation(t, logentry.NameKey(logentry.KindPrefixRevocation, fmt.Sprint(sequence)), sequence)
+		mutations := []*logentry.Mutation{{Key: row.GetKey(), Value: row.GetValue()}}
+		if f.Commit(mutations); hasEntry(sequence) {
+			entries[sequence] = &logentry.Entry{Sequence: sequence, CommitTime: int64(sequence), Mutations: mutations}
+		}
+	}
+	findEntry := func(sequence uint64) (*logentry.Entry, error) {
+		lookupCount++
+		return entries[sequence], nil
+	}
+	require.NoError(t, registry.ScanSharedRevocations(f, findEntry, afterTime, func(row *logentry.Row) error {
+		var revocation logentry.RevocationRow
+		err := revocation.UnmarshalVT(row.GetValue())
+		commitTimes = append(commitTimes, revocation.GetCommitTime())
+		return err
+	}))
+	return commitTimes, lookupCount
+}
+
+func TestSharedRevocationScanSkipsEntriesBeforeTheLossInterval(t *testing.T) {
+	commitTimes, lookupCount := scanRowsWithoutCommitTimes(t, 997, func(uint64) bool { return true })
+	require.ElementsMatch(t, []int64{998, 999, 1000}, commitTimes)
+	require.Less(t, lookupCount, 20)
+}
+
+// A snapshot leaves a gap between a replica's saved entries and its Raft log.
+func TestSharedRevocationScanFindsEntriesOnBothSidesOfALogGap(t *testing.T) {
+	hasEntry := func(sequence uint64) bool { return sequence > 10 && sequence <= 100 || sequence > 900 }
+	for _, afterTime := range []int64{0, 11, 50, 99, 100, 500, 901, 950, 1000} {
+		var expected []int64
+		for commitTime := afterTime + 1; commitTime <= 1000; commitTime++ {
+			if hasEntry(uint64(commitTime)) {
+				expected = append(expected, commitTime)
+			}
+		}
+		commitTimes, _ := scanRowsWithoutCommitTimes(t, afterTime, hasEntry)
+		require.ElementsMatch(t, expected, commitTimes, "after_time=%d", afterTime)
+	}
 }
