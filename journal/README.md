@@ -21,6 +21,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 One entry per bug. The [README](../README.md#known-issues) lists those that are open, and [the cost of the fixes](cost-of-the-fixes.md) has their joint measurement.
 
 - [The acceptance ignored a copy that missed the approval](bug-acceptance-ignored-returned-copy.md)
+- [An acceptance timed out on the prefix revocations of an earlier release](bug-acceptance-timed-out-on-old-prefix-rows.md)
 - [The acceptance took an older vault's silence for agreement](bug-acceptance-trusted-older-vault.md)
 - [The acceptance used the operator's clock](bug-acceptance-used-operator-clock.md)
 - [Updates of a busy account stalled a gateway](bug-account-updates-stall-gateway.md)
@@ -118,6 +119,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
 - [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
 - [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
+- [A merged rotation outlasted a restore](bug-merged-rotation-outlasted-a-restore.md)
 - [The migration guide did not say that it omits tokens with null scopes](bug-migration-guide-omits-null-scopes.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
