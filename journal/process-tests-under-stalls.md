@@ -21,3 +21,9 @@ for 250 to 500 ms at random, on average every 1.5 to 4 s. No cause was a new bug
   The other tests of `startBulkRestore` prepare in the same way.
 - While the stalls continued, one cluster never spread its leaders at its start, and the gateway of `TestCrashedGatewayServesWithoutLeasesDuringItsProbation`
   did not return to its leases. Inferred: each stall extended a probation.
+
+## The other packages
+
+The other packages, except the two simulations, ran 9,100 times in all on oversubscribed cores, with random pauses of up to 80 ms, with and without the race detector. The slowest ran only a few times.
+One test failed, and is unchanged: `TestChecksLeaveAGatewayThatIsSlowerThanAnother` needs 200 consecutive answers from the faster of two mock gateways, which it tells apart by real latency.
+Repeated under that load, it timed out in 7 of 32 runs with the race detector, and in none of 32 without.
