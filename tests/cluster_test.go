@@ -3,7 +3,6 @@ package tests
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,14 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 const (
@@ -197,28 +194,7 @@ func (c *testCluster) checkLeases(gateway string) error {
 // keep finding some gateway late. A test that needs the lease of one gateway waits for that itself.
 func (c *testCluster) waitForFirstLeases() {
 	c.t.Helper()
-	if err := c.waitForLeasesOrProbation(time.Now().Add(maxProbationWait)); err != nil {
-		c.t.Logf("continuing during a probation: %v", err)
-	}
-}
-
-// waitForLeasesAfterLoad is waitForLeases, except that a probation which lasts until shortly before the test's timeout is an
-// allowed failure. A lease that is missing without a probation fails the test.
-func (c *testCluster) waitForLeasesAfterLoad() {
-	c.t.Helper()
-	if !c.hasLeases {
-		return
-	}
-	const remainingStepsTimeout = 30 * time.Second
-	deadline, _ := c.ctx.Deadline()
-	err := c.waitForLeasesOrProbation(deadline.Add(-remainingStepsTimeout))
-	knownbug.AllowFailure(c.t, func(t assert.TestingT) { assert.NoError(t, err, "a gateway stays on probation") })
-}
-
-// waitForLeasesOrProbation waits for every gateway's leases. After deadline, it returns an error for each gateway that lacks
-// one while a store reports a probation.
-func (c *testCluster) waitForLeasesOrProbation(deadline time.Time) (probationErr error) {
-	c.t.Helper()
+	deadline := time.Now().Add(maxProbationWait)
 	hasProbation := func(store devcluster.Node) bool {
 		return c.readMetric(store.Name, "tessaly_store_gateways_on_probation") > 0
 	}
@@ -226,13 +202,12 @@ func (c *testCluster) waitForLeasesOrProbation(deadline time.Time) (probationErr
 		c.waitUntil(func() error {
 			err := c.checkLeases(name)
 			if err != nil && time.Now().After(deadline) && slices.ContainsFunc(c.ListNodes(devcluster.RoleStore), hasProbation) {
-				probationErr = errors.Join(probationErr, err)
+				c.t.Logf("continuing during a probation: %v", err)
 				return nil
 			}
 			return err
 		})
 	}
-	return probationErr
 }
 
 // pinLeader makes the named store the leader of account's shard, and suspends balancing.

@@ -143,7 +143,7 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 			stopFlood()
 			f.callers.Wait()
 			c.waitUntilHealthy()
-			c.waitForLeasesAfterLoad()
+			c.waitForLeases()
 			c.requireInvalid(f.tokens[revocationCount-1].Token, reasonRevoked)
 			c.requireValid(c.commitWrite(client.IssueToken{Account: ledgerAccount}).Token)
 		})

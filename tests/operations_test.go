@@ -103,7 +103,7 @@ func TestGatewayIsReplacedUnderLoad(t *testing.T) {
 		c.addNode("gateway-a1")
 		c.assertLeasesOfEveryGateway()
 		load.finish("gateway-a1")
-		c.waitForLeasesAfterLoad()
+		c.waitForLeases()
 	})
 }
 

@@ -81,7 +81,7 @@ func overloadWithWrites(t *testing.T, options devcluster.Options) {
 	stopCallers()
 	callers.Wait()
 	c.waitUntilHealthy()
-	c.waitForLeasesAfterLoad()
+	c.waitForLeases()
 	c.commitWrite(client.IssueToken{Account: ledgerAccount})
 }
 

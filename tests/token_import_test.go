@@ -66,12 +66,15 @@ func TestOnlyTheFirstAttemptOfAnImportReportsImported(t *testing.T) {
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	var imported client.ImportedToken
 	// Each call has a new secret, until one needs a single attempt.
-	c.waitUntil(func() error {
-		imported = describeImport(ledgerAccount, fmt.Sprint("secret-", time.Now().UnixNano()))
+	const maxCallCount = 5
+	outcome := client.ImportExisting
+	for index := 0; index < maxCallCount && outcome == client.ImportExisting; index++ {
+		imported = describeImport(ledgerAccount, fmt.Sprint("secret-", index))
 		result := c.importToken(imported)
 		require.NoError(t, result.Err)
-		return expectTrue(result.Outcome == client.ImportImported, "outcome=%s, expected %s", result.Outcome, client.ImportImported)
-	})
+		outcome = result.Outcome
+	}
+	require.Equal(t, client.ImportImported, outcome)
 	c.requireImport(client.ImportExisting, imported)
 }
 
