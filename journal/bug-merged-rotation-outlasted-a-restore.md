@@ -14,7 +14,7 @@ A cancelled job does not count, because it may have changed nothing, and a legit
 **Tests.** `TestLostRotationCreatesNoReplacementAfterARestoreToAnEarlierTime` failed before. `TestLostRotationKeepsItsReplacementAfterAnUnrelatedRestore` covers the jobs that must not count.
 On processes, the replacement was valid without the fix and unknown with it, in one run each.
 
-**Cost.** Each merged rotation scans the shard's job rows, and such a job's row stays beyond 30 days. A rotation that is merged during a job gets no replacement even if the job is then cancelled.
+**Cost.** Each merged rotation scans the shard's job rows, and such a job's row stays beyond 30 days. A rotation that is merged during a job gets no replacement even if the job is then cancelled. An independent model-run test of the fix showed that a restore which another has undone counts too, so a legitimate holder then needs a new token.
 
 **Open** if the shard comes from the vault between the restore and the store's return, because images have no job rows (`TestLostRotationCreatesNoReplacementAfterARestoreAndARebuild`, expected to fail; it deletes the row to model the rebuild).
-Closing that needs the job's range in a row that the vault indexes, which was not built. A leader of an earlier release does not apply the rule either. In both cases the operator [repeats the restore](../docs/disaster-recovery.md#lost-revocations).
+That test of the fix reproduced it on processes, where a repeated restore removed the replacement. Closing it needs the job's range in a row that the vault indexes, which was not built. A leader of an earlier release does not apply the rule either. In both cases the operator [repeats the restore](../docs/disaster-recovery.md#lost-revocations).

@@ -8,6 +8,10 @@
 
 **Fix.** `vault/versionorigin.go` classifies each version from the start of the interval on. An image's row that equals an earlier version is a rollback, and changes no field. Any other that may have been written since that start gives the record, and an account's tokens, the `skip_reason` `unknown_writer`. So does an entry whose previous state the vault lacks.
 
-**Tests.** `TestRevocationListOmitsSuspectChangesThatARecoveryReinstates`, `TestRevocationListKeepsADeletionThatARecoveryLost` and `TestRevocationListSkipsRecordsWithAnUnknownWriter` fail without the fix.
+**Failed attempt.** An independent model-run test found two regressions in the first version, on processes.
+It ignored every write after one of an unknown writer, so the line lacked the operator's later removal of a scope, or deletion. The reason for a review is now separate from the replay.
+It also kept another principal's lost write without a `skip_reason`, although that may be the thief's second token, and a restore after the recovery has nothing to revert. Such a record is now `lost_write`. A lost restore needs no review.
 
-**Cost.** A legitimate write in a gap needs the operator's review too. The list reads a row's history again for each image that changes the row.
+**Tests.** `TestRevocationListAppliesTheWritesAfterAnUnknownWriter` and `TestRevocationListSkipsRecordsWithALostWriteOfAnotherPrincipal` fail on the first version. `TestRevocationListOmitsSuspectChangesThatARecoveryReinstates`, `TestRevocationListKeepsADeletionThatARecoveryLost` and `TestRevocationListSkipsRecordsWithAnUnknownWriter` fail without the fix.
+
+**Cost.** A legitimate write in a gap, or one that a recovery lost, needs the operator's review too. The list reads a row's history again for each image that changes the row.

@@ -39,6 +39,7 @@ const (
 	skipCreatedInInterval = "created_in_interval"
 	skipRevokedByOthers   = "revoked_by_others"
 	skipUnknownWriter     = "unknown_writer"
+	skipLostWrite         = "lost_write"
 )
 
 var errPageFull = errors.New("the page is full")
@@ -448,8 +449,10 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 		record.SkipReason = skipExpired
 	case hasOther:
 		record.SkipReason = skipRevokedByOthers
+	case trusted.skipReason == trusted.reviewReason:
+		record.SkipReason = cmp.Or(accountSkipReason, trusted.reviewReason)
 	default:
-		record.SkipReason = cmp.Or(trusted.skipReason, accountSkipReason)
+		record.SkipReason = trusted.skipReason
 	}
 	return l.addRecord(ctx, record, revocation, trusted.document)
 }

@@ -17,8 +17,12 @@ type versionScan = iter.Seq2[*history.Version, error]
 
 // trustedRecord is an account or a token with every archived write, except those of a suspect principal.
 type trustedRecord struct {
-	// skipReason is skipCreatedInInterval, skipUnknownWriter, skipDeleted or empty.
+	// skipReason is skipCreatedInInterval, skipDeleted or reviewReason.
 	skipReason string
+	// reviewReason is skipUnknownWriter, skipLostWrite or empty. A later write does not clear it, because it may keep some fields.
+	reviewReason string
+	// writtenRevision is that of the newest trusted write other than the first and those of restores.
+	writtenRevision uint64
 	// firstSequence is that of the first write, or zero before it.
 	firstSequence uint64
 	// document is the newest version that a trusted write stored, or nil. Only applyWithDocument sets it.
@@ -29,7 +33,14 @@ type trustedRecord struct {
 
 // applyVersion adds the next version of the record's row, in which isStored says whether it holds this record. It reports
 // whether that is a write whose fields count.
-func (r *trustedRecord) applyVersion(version *history.Version, isStored bool, origin versionOrigin) bool {
+func (r *trustedRecord) applyVersion(version *history.Version, revision uint64, isStored bool, origin versionOrigin) bool {
+	if isStored && origin == originUnknown {
+		r.reviewReason = skipUnknownWriter
+	} else if isStored && origin == originRollback && revision < r.writtenRevision {
+		// A restore after the recovery has nothing to revert, so the history cannot show that the lost write is unwanted.
+		r.reviewReason = cmp.Or(r.reviewReason, skipLostWrite)
+	}
+	r.skipReason = cmp.Or(r.skipReason, r.reviewReason)
 	wasStored := r.isStored
 	switch r.isStored = isStored; {
 	case r.firstSequence == 0:
@@ -38,15 +49,12 @@ func (r *trustedRecord) applyVersion(version *history.Version, isStored bool, or
 		}
 		if isStored && origin == originSuspect {
 			r.skipReason = skipCreatedInInterval
-		} else if isStored && origin == originUnknown {
-			r.skipReason = skipUnknownWriter
 		}
-	case origin == originSuspect || origin == originRollback || r.skipReason == skipCreatedInInterval || r.skipReason == skipUnknownWriter:
-	case isStored && origin == originUnknown:
-		r.skipReason = skipUnknownWriter
-		return true
+	case origin == originSuspect || origin == originRollback || r.skipReason == skipCreatedInInterval:
 	case isStored:
-		r.skipReason = ""
+		if r.skipReason = r.reviewReason; version.Operation != logentry.OperationType_OPERATION_TYPE_RESTORE {
+			r.writtenRevision = revision
+		}
 		return true
 	// The sweep only follows a token's expiry or its account's deletion, which are judged by themselves.
 	case wasStored && version.Operation != logentry.OperationType_OPERATION_TYPE_SWEEP:
@@ -81,9 +89,11 @@ func (c *documentCursor) advanceTo(sequence uint64) *history.Version {
 }
 
 // applyWithDocument is applyVersion that also updates document, and reports whether the write stored one.
-func (r *trustedRecord) applyWithDocument(version *history.Version, isStored bool, origin versionOrigin, documents *documentCursor) (isTrusted, hasDocument bool) {
+func (r *trustedRecord) applyWithDocument(
+	version *history.Version, revision uint64, isStored bool, origin versionOrigin, documents *documentCursor,
+) (isTrusted, hasDocument bool) {
 	document := documents.advanceTo(version.Sequence)
-	isTrusted, hasDocument = r.applyVersion(version, isStored, origin), document != nil && document.Sequence == version.Sequence
+	isTrusted, hasDocument = r.applyVersion(version, revision, isStored, origin), document != nil && document.Sequence == version.Sequence
 	if isTrusted && hasDocument || version.Sequence == r.firstSequence {
 		r.document = document
 	}
@@ -98,11 +108,15 @@ func replayToken(versions, documentVersions versionScan, classifyVersion originC
 		if err != nil {
 			return nil, err
 		}
+		var row logentry.TokenRow
+		if err := row.UnmarshalVT(version.Value); err != nil {
+			return nil, fmt.Errorf("decode token: key=%x: %w", version.Key, err)
+		}
 		origin, err := classifyVersion(version)
 		if err != nil {
 			return nil, err
 		}
-		record.applyWithDocument(version, !version.Deleted, origin, documents)
+		record.applyWithDocument(version, row.GetRevision(), !version.Deleted, origin, documents)
 	}
 	return record, documents.err
 }
@@ -133,7 +147,7 @@ func (a *trustedAccount) replayFields(versions, documentVersions versionScan, cl
 			return
 		}
 		isStored := !version.Deleted && row.GetUid() == a.uid
-		if isTrusted, hasDocument := fields.applyWithDocument(version, isStored, origin, documents); isTrusted {
+		if isTrusted, hasDocument := fields.applyWithDocument(version, row.GetRevision(), isStored, origin, documents); isTrusted {
 			fields.applyFields(fields.lastRow, row, version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT && !hasDocument)
 		} else if isStored && fields.row == nil {
 			fields.row = proto.CloneOf(row)
@@ -185,7 +199,7 @@ func replayAccounts(versions versionScan, classifyVersion originClassifier) (acc
 	err = visitAccountRows(versions, classifyVersion, func(version *history.Version, row *logentry.AccountRow, origin versionOrigin) {
 		previous, isReplaced := current, current != nil && current.isStored && row.GetUid() != current.uid
 		if current != nil && (version.Deleted || row.GetUid() != current.uid) {
-			current.applyVersion(version, false, origin)
+			current.applyVersion(version, 0, false, origin)
 		}
 		if version.Deleted {
 			return
@@ -194,7 +208,7 @@ func replayAccounts(versions versionScan, classifyVersion originClassifier) (acc
 			current = &trustedAccount{uid: row.GetUid()}
 			accounts, byUID[row.GetUid()] = append(accounts, current), current
 		}
-		current.applyVersion(version, true, origin)
+		current.applyVersion(version, row.GetRevision(), true, origin)
 		if current.lastSequence = version.Sequence; isReplaced && previous.skipReason == skipDeleted {
 			previous.successor = current
 		}

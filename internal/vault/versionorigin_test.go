@@ -34,6 +34,8 @@ type listFixture struct {
 	startTime int64
 	// isInGap keeps new entries out of the archive until addImage.
 	isInGap bool
+	// isRestoring makes new entries those of a restore job.
+	isRestoring bool
 }
 
 func newListFixture(t *testing.T, isInGap bool) *listFixture {
@@ -58,6 +60,9 @@ func (f *listFixture) buildMutation(key []byte, row proto.Message) *logentry.Mut
 func (f *listFixture) addEntry(entry *logentry.Entry) (sequence uint64) {
 	sequence = f.getNextSequence()
 	entry.CommitTime = computeCommitTime(sequence)
+	if f.isRestoring {
+		entry.Operations = []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_RESTORE, MutationCount: uint32(len(entry.GetMutations()))}}
+	}
 	if encoded := f.log.Add(entry); !f.isInGap {
 		require.NoError(f.t, f.shard.Append(f.t.Context(), [][]byte{encoded}))
 	}
@@ -130,8 +135,10 @@ func TestRevocationListOmitsSuspectChangesThatARecoveryReinstates(t *testing.T) 
 			f.putAccount(suspectPrincipal, "suspect", "payout", "read")
 			f.putToken(suspectPrincipal, "suspect")
 			recoveredSequence := f.revokeAccount()
+			f.isRestoring = lostPrincipal == ownerPrincipal
 			f.putAccount(lostPrincipal, "original", "read")
 			f.putToken(lostPrincipal, "original")
+			f.isRestoring = false
 			f.addImage(recoveredSequence)
 			f.requireReissuable("original", "read")
 
@@ -140,6 +147,38 @@ func TestRevocationListOmitsSuspectChangesThatARecoveryReinstates(t *testing.T) 
 			f.requireReissuable("later", "read", "write")
 		})
 	}
+}
+
+func TestRevocationListSkipsRecordsWithALostWriteOfAnotherPrincipal(t *testing.T) {
+	t.Run("account", func(t *testing.T) {
+		f := newListFixture(t, false)
+		recoveredSequence := f.revokeAccount()
+		f.putAccount("client:other", "lost", "payout", "read")
+		f.addImage(recoveredSequence)
+		require.Equal(t, []string{"lost_write", "lost_write"}, f.listSkipReasons())
+		f.putAccount(ownerPrincipal, "later", "read")
+		require.Equal(t, []string{"lost_write", "lost_write"}, f.listSkipReasons())
+	})
+	t.Run("token", func(t *testing.T) {
+		f := newListFixture(t, false)
+		recoveredSequence := f.revokeAccount()
+		f.putToken("client:other", "lost")
+		f.addImage(recoveredSequence)
+		require.Equal(t, []string{"", "lost_write"}, f.listSkipReasons())
+	})
+}
+
+func TestRevocationListAppliesTheWritesAfterAnUnknownWriter(t *testing.T) {
+	f := newListFixture(t, false)
+	f.isInGap = true
+	f.addImage(f.putAccount(ownerPrincipal, "gap", "payout", "read"))
+	f.putAccount(ownerPrincipal, "later", "read")
+	f.revokeAccount()
+	require.Equal(t, listedRecord{"unknown_writer", "later", []string{"read"}}, f.listRecords()[0])
+	f.addEntry(&logentry.Entry{Principal: ownerPrincipal, Mutations: []*logentry.Mutation{
+		{Key: logentry.NameKey(logentry.KindAccount, listedName), Type: logentry.MutationType_MUTATION_TYPE_DELETE},
+	}})
+	require.Equal(t, []string{"deleted", "deleted"}, f.listSkipReasons())
 }
 
 func TestRevocationListKeepsADeletionThatARecoveryLost(t *testing.T) {
