@@ -8,8 +8,11 @@ scopes of its account, and reported no audience, until it loaded a later snapsho
 **Cause.** The import put the token's row, and then deleted the revocation. The gateway's index stores no lists for a revoked token, on the assumption that only the sweep deletes a revocation.
 A token without a list of scopes has those of its account.
 
-**Fix.** The import deletes the revocation first, which also corrects a gateway of 31139cc. The index keeps the lists of an imported token whose row arrives after the revocation of its ID, which covers the entries
-of a leader of 31139cc. A gateway of 31139cc that applies such an entry stays wrong until its own upgrade. No other fix was tried.
+**Fix.** The import deletes the revocation first, which also corrects a gateway of 31139cc. The index keeps the lists of an imported token whose row arrives in the log after the revocation of its ID, which covers the entries
+of a leader of 31139cc. A gateway of 31139cc that applies such an entry stays wrong until its own upgrade.
+
+**Failed attempt.** The first version kept the lists of a snapshot's rows too, where every revocation precedes its token. An independent model-run test found that restarted gateways reloaded the lists of 2,400 revoked tokens, until issuances were refused.
+`TestSnapshotLoadsNoListsOfARevokedImportedToken` fails on that version.
 
 **Other paths.** Only the import and the sweep delete a revocation, and the sweep only at or below the watermark, where every check is `EXPIRED`. Revocations of names and prefixes are never deleted.
 An account's created sequence is set only at its creation, so a restore does not end its revocation.

@@ -12,6 +12,8 @@ import (
 type Change struct {
 	key      logentry.Key
 	isDelete bool
+	// isFromLog is false for the row of a snapshot.
+	isFromLog bool
 
 	// The row's fields, as far as its kind has them.
 	uid       uint64
@@ -30,10 +32,12 @@ type Change struct {
 func (c *Change) DecodeMutation(mutation *logentry.Mutation) error {
 	switch mutation.GetType() {
 	case logentry.MutationType_MUTATION_TYPE_PUT:
-		return c.DecodeRow(mutation.GetKey(), mutation.GetValue())
+		err := c.DecodeRow(mutation.GetKey(), mutation.GetValue())
+		c.isFromLog = true
+		return err
 	case logentry.MutationType_MUTATION_TYPE_DELETE:
 		key, err := logentry.ParseKey(mutation.GetKey())
-		*c = Change{key: key, isDelete: true}
+		*c = Change{key: key, isDelete: true, isFromLog: true}
 		if err == nil && key.Kind != logentry.KindAccount && key.Kind != logentry.KindToken && key.Kind != logentry.KindTokenRevocation {
 			return fmt.Errorf("decode validity change: rows of kind=%#x are never deleted", key.Kind)
 		}

@@ -205,7 +205,9 @@ func (x *Index) fillToken(entry *tokenEntry, change *Change) {
 	var account *accountEntry
 	entry.account, account = x.accounts.findOrAdd(change.key.Name, change.key.UID)
 	entry.setCreatedSequence(change.sequence)
-	if entry.profile = 0; !x.isRevoked(entry, change.key.Name) {
+	// A snapshot has whole entries, so no import is about to delete one of its tokens' revocations.
+	isRevokedInSnapshot := !change.isFromLog && entry.flags&flagRevoked != 0
+	if entry.profile = 0; !isRevokedInSnapshot && !x.isRevoked(entry, change.key.Name) {
 		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits)
 	}
 	account.tokenCount++

@@ -92,10 +92,12 @@ func TestImportedTokenKeepsItsListsIfItsRevocationIsDeletedAfterItsRow(t *testin
 	revocationKey := logentry.IDKey(logentry.KindTokenRevocation, id)
 	applyEstimatedPut(t, x, revocationKey, &logentry.RevocationRow{Sequence: 3})
 	applyEstimatedPut(t, x, logentry.NameKey(logentry.KindPrefixRevocation, "other/"), &logentry.RevocationRow{Sequence: 4})
-	applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, "ledger", 1, id),
-		&logentry.TokenRow{Scopes: []string{"read"}, Audiences: []string{"ledger"}, CreatedSequence: 1, Imported: true})
+	value, err := (&logentry.TokenRow{Scopes: []string{"read"}, Audiences: []string{"ledger"}, CreatedSequence: 1, Imported: true}).MarshalVT()
+	require.NoError(t, err)
+	var put, deletion Change
+	require.NoError(t, put.DecodeMutation(&logentry.Mutation{Key: logentry.TokenKey(logentry.KindToken, "ledger", 1, id), Value: value}))
+	x.Apply(&put)
 	x.ReleaseRevokedLists()
-	var deletion Change
 	require.NoError(t, deletion.DecodeMutation(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: revocationKey}))
 	x.Apply(&deletion)
 
@@ -103,4 +105,18 @@ func TestImportedTokenKeepsItsListsIfItsRevocationIsDeletedAfterItsRow(t *testin
 	x.Lookup(&id, &record, new(Storage))
 	require.False(t, record.Facts.IsRevoked())
 	require.Equal(t, [][]string{{"read"}, {"ledger"}}, [][]string{record.TokenScopes, record.Audiences})
+}
+
+// A snapshot has the revocations before the tokens.
+func TestSnapshotLoadsNoListsOfARevokedImportedToken(t *testing.T) {
+	x := New(1)
+	defer x.Free()
+	_, id := token.Generate(0, 1)
+	applyEstimatedPut(t, x, logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: 3})
+	applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, "ledger", 1, id), &logentry.TokenRow{Audiences: []string{"ledger"}, CreatedSequence: 1, Imported: true})
+
+	var record Record
+	x.Lookup(&id, &record, new(Storage))
+	require.True(t, record.Facts.IsRevoked())
+	require.Empty(t, record.Audiences)
 }
