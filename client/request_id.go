@@ -57,6 +57,8 @@ type writeIdentity struct {
 	isSupplied bool
 	// isRepeat is set if an earlier call is known to have used the request ID.
 	isRepeat bool
+	// isOverlapping is set if that call was still running. It records its own outcome.
+	isOverlapping bool
 	// mayHaveArrived is set once an attempt of this call or an earlier one may have reached a gateway.
 	mayHaveArrived bool
 }
@@ -94,7 +96,7 @@ func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, ope
 	defer c.runningWrites.mutex.Unlock()
 	earlier, found := c.findEarlierWrite(identity.requestID)
 	running, isRunning := c.runningWrites.byRequestID[identity.requestID]
-	if isRunning && !earlier.mayHaveArrived {
+	if identity.isOverlapping = isRunning && !earlier.mayHaveArrived; identity.isOverlapping {
 		earlier, found = writeIdentity{adminToken: running.adminToken, mayHaveArrived: true}, true
 	}
 	if found {
@@ -164,7 +166,7 @@ func (c *Client) recordOutcome(identity writeIdentity, err error) {
 		return
 	}
 	if isFailure && !failure.hasUnknownAttempt {
-		if earlier, found := c.findEarlierWrite(identity.requestID); found && earlier.mayHaveArrived {
+		if earlier, found := c.findEarlierWrite(identity.requestID); identity.isOverlapping || found && earlier.mayHaveArrived {
 			return
 		}
 	}

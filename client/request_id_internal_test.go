@@ -68,3 +68,24 @@ func TestOverlappingRepeatUsesTheAdminTokenOfTheRunningCall(t *testing.T) {
 	c.finishWrite(third)
 	require.False(t, startCall("renewed", "renewed").isRepeat)
 }
+
+func TestOverlappingCallKeepsItsAdminTokenOnlyAfterAnUnansweredAttempt(t *testing.T) {
+	deletion := &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: "a"}}}
+	for hasUnknownAttempt, expectedToken := range map[bool]string{false: "renewed", true: "revoked"} {
+		c := &Client{startTime: time.Now(), options: Options{AdminToken: "revoked"}}
+		startCall := func(currentToken string) writeIdentity {
+			c.adminToken.Store(&currentToken)
+			identity, failure := c.identifyWrite([]WriteOption{WithRequestID("chosen")}, false, deletion)
+			require.Nil(t, failure)
+			return identity
+		}
+		for index, identity := range []writeIdentity{startCall("revoked"), startCall("revoked")} {
+			identity.mayHaveArrived = true
+			state := writeState{hasUnknownAttempt: hasUnknownAttempt && index == 1}
+			_, err := state.buildResult(identity, newError(ReasonUnauthenticated, "revoked"))
+			c.recordOutcome(identity, err)
+			c.finishWrite(identity)
+		}
+		require.Equal(t, expectedToken, *startCall("renewed").adminToken)
+	}
+}

@@ -12,5 +12,8 @@ Keeping every ID from its first use would be simpler, but a write that was denie
 
 **Tests.** `TestOverlappingRepeatUsesTheAdminTokenOfTheRunningCall` and `TestRepeatAfterARejectionKeepsItsAdminTokenOnlyIfAShardRecordedIt`.
 
+**Failed attempt.** The first version also remembered the refusal of an overlapping call as unknown. An independent model-run test found that two refused calls then bound their ID to a revoked admin token.
+Such a call is now remembered only if one of its own attempts may have reached a shard (`TestOverlappingCallKeepsItsAdminTokenOnlyAfterAnUnansweredAttempt`).
+
 **Cost.** A write with a supplied ID takes one more lock twice, and the client holds up to 131,072 more records. The refusal of a call that overlaps another with its ID is an unknown outcome.
 Calls with one ID keep the first token for as long as they overlap.
