@@ -207,6 +207,7 @@ One entry per bug. The [README](../README.md#known-issues) lists those that are 
 - [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
 - [Two fixes failed beside stores of release 31139cc](bug-restored-fixes-failed-beside-the-earlier-release.md)
 - [The gateway of a machine that is restored with an earlier executable still serves](bug-restored-gateway-runs-an-earlier-release.md)
+- [After a read error, a resumed import skipped a CSV row](bug-resume-line-skipped-a-truncated-row.md)
 - [A client's repeats used up its revocation limit](bug-retries-used-up-the-revocation-limit.md)
 - [A machine that returned after a recovery kept its revocations to itself](bug-returned-machine-kept-its-revocations.md)
 - [A revocation by SHA-256 bypassed rules of a revocation by ID](bug-revocation-by-digest-bypasses-rules.md)

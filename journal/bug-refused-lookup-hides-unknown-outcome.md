@@ -10,4 +10,4 @@
 
 **Test.** `TestRepeatWhoseLookupOfAnImportedSecretIsRefusedStaysUnknown`.
 
-**Cost.** None.
+**Cost.** An independent model-run test found that a denied first run also exits with 3 if its chosen ID has 32 characters of `0-9A-V`. An ID that the second release generated has that form too, so the outcome stays unknown.

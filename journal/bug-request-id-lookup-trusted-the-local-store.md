@@ -12,5 +12,5 @@
 
 **Cost.** While a gateway reaches no majority of some shard's stores, each look-up of a caller's ID takes about 300 ms longer. The failure of one zone does not cause that.
 
-**Still open.** The case of `TestRequestIDIsNotReusedJustAfterEveryStoreRestarts`. Rows are read only at the store that the gateway takes for the leader. So by a reading of the code, a pause that outlasts
-the reservations can still hide a request until the gateway learns of the new leader. That was not run.
+**Still open.** The case of `TestRequestIDIsNotReusedJustAfterEveryStoreRestarts`. Rows are read only at the store that the gateway takes for the leader. So a pause that outlasts
+the reservations can still hide a request until the gateway learns of the new leader. An independent model-run test of the fix saw that for 3 of 96 requests, after pauses of 200 s. That trigger has no test of its own. Reading the rows at every replica was not tried.

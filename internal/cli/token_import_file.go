@@ -294,6 +294,7 @@ func readCSVTokens(lines *lineReader, separator rune, header []string, yield fun
 		}
 	}
 	for reader := newCSVRecordReader(lines, separator, slices.Index(fieldIndexes, fieldDocument)); ; {
+		firstNumber := lines.number + 1
 		cells, err := reader.readRecord()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
 			// The next line starts a record, unless a document follows the cell with the error.
@@ -302,7 +303,7 @@ func readCSVTokens(lines *lineReader, separator rune, header []string, yield fun
 				continue
 			}
 		} else if err != nil && !errors.Is(err, io.EOF) {
-			yield(tokenLine{number: lines.number + 1, err: err})
+			yield(tokenLine{number: firstNumber, err: err})
 		}
 		if err != nil {
 			return

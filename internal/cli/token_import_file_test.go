@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -119,4 +121,15 @@ func TestUnpairedSurrogateInAUTF16FileIsRefused(t *testing.T) {
 	lines := slices.Collect(readTokenLines(strings.NewReader(prefix + "\x3d\xd8y\x00\n\x00")))
 	require.Len(t, lines, 1)
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, lines[0].err, "document=%+q", lines[0].token.Document) })
+}
+
+func TestReadErrorInACSVRecordIsReportedAtItsFirstLine(t *testing.T) {
+	row := strings.Repeat("ab", 32) + ",ledger,"
+	for _, partialRecord := range []string{"", row[:20], row + "\"first\n", row + "\"first\nsecond"} {
+		input := io.MultiReader(strings.NewReader("sha256,account,document\n"+row+"text\n"+partialRecord), iotest.ErrReader(iotest.ErrTimeout))
+		lines := slices.Collect(readTokenLines(input))
+		require.Len(t, lines, 2, "partialRecord=%q", partialRecord)
+		require.ErrorIs(t, lines[1].err, iotest.ErrTimeout)
+		require.Equal(t, 3, lines[1].number, "partialRecord=%q", partialRecord)
+	}
 }
