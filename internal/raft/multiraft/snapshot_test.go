@@ -212,6 +212,7 @@ func TestStalledLeaderRepeatsALostHandover(t *testing.T) {
 	}
 	c := startGatedGroup(t, 4, &snapshotGate{sourceID: 1}, func(options *Options) {
 		shortenSnapshotTimeout(options)
+		//nolint:sloglint // slog.DiscardHandler would not call ReplaceAttr.
 		options.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: cutLinkToSuccessor}))
 	})
 	c.moveLeader(testGroup, 1)
