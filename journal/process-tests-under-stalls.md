@@ -11,6 +11,7 @@ for 250 to 500 ms at random, on average every 1.5 to 4 s. No cause was a new bug
 | `TestRecoveredShardTakesRevocationsFromTheOtherShards`, `TestTokenCommandsWithInputAsPeopleHaveIt`, and any other caller of `requireImport` | An import has no request ID, so a repeated attempt reports the token as existing. | That is accepted only for a token that was created during the call. `TestOnlyTheFirstAttemptOfAnImportReportsImported` requires both outcomes. |
 | `TestRetentionOverTwentyDaysAndClockJumps` | A skipped day moved the wall clocks, but not the agreed time of the boot. Two stores that elected a leader before they reached the third committed at the earlier day, and the vault rightly reported `clock_mismatch`. | Each skipped day is a reboot. |
 | `TestRollingRestartFailsNoRequest` | A handover avoids a store that has just been late, so the other one got every shard. | Up to three handovers, of which one must reach both stores. |
+| `TestTwoVerifiedVotersServeWithoutTheLongestLog` | If the leader stepped down too early, the set-up started two stores again, and called them before they listened. | `pinLeader` waits until every running store answers. |
 | `TestRebootWhileAZoneIsDownNeedsNoOperator` | Read in the code, and not seen: a witness limit from a slow start prevents a seal, so the expected failure would not show. | Every case waits until the limits are withdrawn. |
 
 An independent model-run review found these old tests wrong, and tried mutations of the product on the new ones. They now miss a defect that shows only in some calls: a false unknown outcome, which the client's tests detect, a first import that is reported as existing, and a handover that gives one store every shard.

@@ -212,7 +212,8 @@ func (c *testCluster) waitForFirstLeases() {
 
 // pinLeader makes the named store the leader of account's shard, and suspends balancing.
 func (c *testCluster) pinLeader(account, name string) {
-	require.NoError(c.t, c.SetBalancingSuspended(c.ctx, true))
+	// A store that has just been started may not listen yet.
+	c.waitUntil(func() error { return c.SetBalancingSuspended(c.ctx, true) })
 	require.NoError(c.t, c.TransferLeader(c.ctx, c.GetShard(account), name))
 }
 
