@@ -16,4 +16,4 @@ Keeping every ID from its first use would be simpler, but a write that was denie
 Such a call is now remembered only if one of its own attempts may have reached a shard (`TestOverlappingCallKeepsItsAdminTokenOnlyAfterAnUnansweredAttempt`).
 
 **Cost.** A write with a supplied ID takes one more lock twice, and the client holds up to 131,072 more records. The refusal of a call that overlaps another with its ID is an unknown outcome.
-Calls with one ID keep the first token for as long as they overlap.
+Calls with one ID keep the first token for as long as they overlap, because a running call may still commit with it. In an independent model-run test, eight goroutines that repeated one ID without a delay never reached the renewed token. With 20 ms between repeats they did.

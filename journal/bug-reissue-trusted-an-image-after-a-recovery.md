@@ -11,7 +11,10 @@
 **Failed attempt.** An independent model-run test found two regressions in the first version, on processes.
 It ignored every write after one of an unknown writer, so the line lacked the operator's later removal of a scope, or deletion. The reason for a review is now separate from the replay.
 It also kept another principal's lost write without a `skip_reason`, although that may be the thief's second token, and a restore after the recovery has nothing to revert. Such a record is now `lost_write`. A lost restore needs no review.
+A further test found that an account with either reason, or with a lost deletion, gave way to the thief's later account of that name. The selection now prefers the stored account (`TestRevocationListPrefersTheOriginalAccountDespiteItsSkipReason`).
 
 **Tests.** `TestRevocationListAppliesTheWritesAfterAnUnknownWriter` and `TestRevocationListSkipsRecordsWithALostWriteOfAnotherPrincipal` fail on the first version. `TestRevocationListOmitsSuspectChangesThatARecoveryReinstates`, `TestRevocationListKeepsADeletionThatARecoveryLost` and `TestRevocationListSkipsRecordsWithAnUnknownWriter` fail without the fix.
 
 **Cost.** A legitimate write in a gap, or one that a recovery lost, needs the operator's review too. The list reads a row's history again for each image that changes the row.
+
+**Open.** That test also found that a record whose creation a recovery lost has no `skip_reason`, as before this fix. `token reissue` refuses its line. No fix was tried (`TestRevocationListSkipsARecordWhoseCreationARecoveryLost`, expected to fail).

@@ -217,12 +217,12 @@ func replayAccounts(versions versionScan, classifyVersion originClassifier) (acc
 }
 
 // selectRevokedAccount returns the last account from before a revocation, or nil. One that only the suspect has deleted precedes
-// those that it created, and one that a restore has brought back precedes all.
+// those that it created, and one that a restore or a recovery has brought back precedes all.
 func selectRevokedAccount(accounts []*trustedAccount, revocation *history.Version) (selected *trustedAccount) {
 	for _, account := range accounts {
-		isSelectedLive := selected != nil && selected.isStored && selected.skipReason == ""
+		isSelectedLive := selected != nil && selected.isStored && selected.skipReason != skipCreatedInInterval
 		if account.firstSequence <= revocation.Sequence && !isSelectedLive &&
-			(selected == nil || selected.skipReason != "" || account.skipReason != skipCreatedInInterval) {
+			(selected == nil || selected.skipReason != selected.reviewReason || account.skipReason != skipCreatedInInterval) {
 			selected = account
 		}
 	}

@@ -181,6 +181,46 @@ func TestRevocationListAppliesTheWritesAfterAnUnknownWriter(t *testing.T) {
 	require.Equal(t, []string{"deleted", "deleted"}, f.listSkipReasons())
 }
 
+func (f *listFixture) createOtherAccount(principal, name string) {
+	f.putRow(principal, logentry.NameKey(logentry.KindAccount, name),
+		&logentry.AccountRow{Uid: 2, Scopes: []string{"payout"}, CreatedSequence: f.getNextSequence(), Revision: f.getNextSequence()},
+		&logentry.Mutation{Key: logentry.OwnerKey(logentry.KindAccountDocument, name, 2), Value: registry.CompressDocument([]byte("other"))})
+}
+
+func TestRevocationListPrefersTheOriginalAccountDespiteItsSkipReason(t *testing.T) {
+	t.Run("unknown writer", func(t *testing.T) {
+		f := newListFixture(t, false)
+		f.isInGap = true
+		f.addImage(f.putAccount(ownerPrincipal, "gap", "read"))
+		f.createOtherAccount(suspectPrincipal, listedName)
+		f.revokeAccount()
+		expected := listedRecord{"unknown_writer", "gap", []string{"read"}}
+		require.Equal(t, expected, f.listRecords()[0])
+		f.isRestoring = true
+		f.putAccount(ownerPrincipal, "gap", "read")
+		require.Equal(t, expected, f.listRecords()[0])
+	})
+	t.Run("lost replacement", func(t *testing.T) {
+		f := newListFixture(t, false)
+		recoveredSequence := f.log.GetHead().GetSequence()
+		f.createOtherAccount("client:other", listedName)
+		f.revokeAccount()
+		f.addImage(recoveredSequence)
+		require.Equal(t, listedRecord{"deleted", "original", []string{"read"}}, f.listRecords()[0])
+	})
+}
+
+func TestRevocationListSkipsARecordWhoseCreationARecoveryLost(t *testing.T) {
+	f := newListFixture(t, false)
+	recoveredSequence := f.log.GetHead().GetSequence()
+	f.createOtherAccount("client:other", "pay/new")
+	f.putRow(suspectPrincipal, logentry.NameKey(logentry.KindAccountRevocation, "pay/new"), &logentry.RevocationRow{Sequence: f.getNextSequence()})
+	f.addImage(recoveredSequence)
+	skipReasons := f.listSkipReasons()
+	require.Len(t, skipReasons, 1)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, skipReasons[0]) })
+}
+
 func TestRevocationListKeepsADeletionThatARecoveryLost(t *testing.T) {
 	f := newListFixture(t, false)
 	recoveredSequence := f.revokeAccount()
