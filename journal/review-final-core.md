@@ -1,7 +1,7 @@
 # Final review of the Raft host, the log and placement
 
 The reviewer is a language model that wrote none of this code. It read `internal/raft/multiraft`, `internal/raft/raftlog`,
-`internal/cluster/placement` and `internal/cluster/topology` against the source of etcd raft v3.7.0, and filled a real file system.
+`internal/cluster/placement` and `internal/topology` against the source of etcd raft v3.7.0, and filled a real file system.
 
 ## A store could lead one term twice (fixed)
 

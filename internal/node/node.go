@@ -21,7 +21,6 @@ import (
 	"github.com/tessaly/registry/internal/cluster/peers"
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/cluster/recovery"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway"
@@ -29,6 +28,7 @@ import (
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 

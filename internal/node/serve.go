@@ -15,10 +15,10 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/cluster/placement"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // archiveCopyCount vault copies must have an entry before a store may discard it.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/peers"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 

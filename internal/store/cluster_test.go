@@ -25,10 +25,10 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tessaly/registry/internal/base/clock"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/codec"
 )

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/follow"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // Without a fan-out interval, a write that overlaps no other never waits for its round. See journal/shared-links.md.

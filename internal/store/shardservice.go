@@ -10,12 +10,12 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/fanout"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )

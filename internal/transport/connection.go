@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/transport/codec"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // DirectStream is a call option for a long-lived bidirectional stream on a Connection. The call gets a

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // lingerTimeout bounds the wait for the client to read a direct stream to its status and close it. Closing the socket

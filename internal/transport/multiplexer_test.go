@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 const (

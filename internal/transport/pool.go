@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // Pool holds one Connection per peer and lane. Its methods never block on the network, and the

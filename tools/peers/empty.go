@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 	"github.com/tessaly/registry/internal/transport/codec"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // The servers in this file do no work, and so show what a transport costs by itself.

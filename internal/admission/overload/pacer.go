@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/transport/nonblocking"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 const (

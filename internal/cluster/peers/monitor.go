@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/base/clock"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 func TestEveryFlippedBitOfTheAppliedFileIsDetected(t *testing.T) {

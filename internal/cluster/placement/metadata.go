@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 
 	"github.com/tessaly/registry/internal/base/atomicfile"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // metadataState is the state machine of the metadata group. Each entry is a whole topology whose version

@@ -9,10 +9,10 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/peers"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // Such a recovery would start only when the decider returns, although its shards may serve again by then.

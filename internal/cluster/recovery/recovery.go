@@ -26,13 +26,13 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/peers"
 	"github.com/tessaly/registry/internal/cluster/placement"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 

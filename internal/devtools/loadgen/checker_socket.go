@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessaly/registry/internal/transport/nonblocking"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 // socketBufferBytes holds a frame's header. It is small because there may be 10,000 connections.

@@ -57,20 +57,20 @@ var mutants = []mutant{
 		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
 		slices.Concat(
 			replace("core/freshness/probe.go", "return own != 0 &&", "return false &&"),
-			replace("raft/multiraft/incarnation.go", "		h.fail(err)\n", ""),
+			replace("raft/multiraft/disk_incarnation.go", "		h.fail(err)\n", ""),
 		),
 	},
 	{
 		"a new voter learns no incarnations", "first-host", checker.Linearizability,
-		replace("raft/multiraft/incarnation.go", "	h.incarnations.record(byStoreID)\n", ""),
+		replace("raft/multiraft/disk_incarnation.go", "	h.incarnations.record(byStoreID)\n", ""),
 	},
 	{
 		"a seal is confirmed twice", "sealed-disk", checker.Linearizability,
-		replace("raft/multiraft/seal.go", "held.isClaimed && held.claimant != header.Incarnation", "false"),
+		replace("raft/multiraft/disk_seal.go", "held.isClaimed && held.claimant != header.Incarnation", "false"),
 	},
 	{
 		"a sealed disk resumes without its witness", "sealed-first-host", checker.Linearizability,
-		replace("raft/multiraft/evidence.go", "(q.seal == nil ||", "(true ||"),
+		replace("raft/multiraft/disk_evidence.go", "(q.seal == nil ||", "(true ||"),
 	},
 	{
 		"a sealed disk continues another copy's incarnation", "sealed-backup", checker.Linearizability,
@@ -78,11 +78,11 @@ var mutants = []mutant{
 	},
 	{
 		"any incarnation resumes a bootstrap", "missed-bootstrap", checker.Linearizability,
-		replace("raft/multiraft/verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
+		replace("raft/multiraft/disk_verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
 	},
 	{
 		"entries of one term are not compared", "divergence", checker.Recovery,
-		replace("raft/multiraft/comparison.go", "different >= 0 &&", "false &&"),
+		replace("raft/multiraft/disk_comparison.go", "different >= 0 &&", "false &&"),
 	},
 	{
 		"a replaced machine registers again", "replaced-machine", checker.Recovery,
@@ -130,12 +130,12 @@ var mutants = []mutant{
 	},
 	{
 		"older disk votes at once", "older-majority", checker.Revocation,
-		replace("raft/multiraft/evidence.go", "return q.round == verificationRoundCount", "return true"),
+		replace("raft/multiraft/disk_evidence.go", "return q.round == verificationRoundCount", "return true"),
 	},
 	{
 		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
 		slices.Concat(
-			replace("raft/multiraft/tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
+			replace("raft/multiraft/disk_tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
 			replace("raft/multiraft/status.go", "s.Verified && !s.Recovering", "s.Verified"),
 		),
 	},
@@ -155,7 +155,7 @@ var mutants = []mutant{
 		slices.Concat(
 			replace("node/clusterservice.go", "return s.node.recovery.TrustDisks(",
 				"if s.node.host.TrustDisk() { return &tessalyv1.ForceVerificationResponse{}, nil }; return s.node.recovery.TrustDisks("),
-			replace("raft/multiraft/verification.go", "", `func (h *Host) TrustDisk() bool {
+			replace("raft/multiraft/disk_verification.go", "", `func (h *Host) TrustDisk() bool {
 				for _, r := range h.Replicas() {
 					if r.mutex.Lock(); r.verifier.verification != nil {
 						r.verifier.verification.newestPosition = raftlog.Position{}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessaly/registry/internal/cluster/probation"
+	"github.com/tessaly/registry/internal/core/probation"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 

@@ -23,9 +23,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/base/wakeup"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // Stepping Raft only stages messages, log writes and apply tasks. The goroutine that stepped calls Flush

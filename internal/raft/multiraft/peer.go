@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/connectivity"
 
-	"github.com/tessaly/registry/internal/cluster/probation"
+	"github.com/tessaly/registry/internal/core/probation"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 	"github.com/tessaly/registry/internal/transport"

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessaly/registry/internal/cluster/probation"
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/probation"
 )
 
 const (

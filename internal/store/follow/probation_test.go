@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/cluster/probation"
+	"github.com/tessaly/registry/internal/core/probation"
 )
 
 // pingRounds drives probations through rounds of pings on a virtual clock.

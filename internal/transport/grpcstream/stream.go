@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
-	"github.com/tessaly/registry/internal/transport/nonblocking"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessaly/registry/internal/transport/nonblocking"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR

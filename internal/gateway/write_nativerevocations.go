@@ -7,11 +7,11 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // maxWildcardRowsPerRound bounds the wildcard IDs times shards that one request has in progress. They have a revocation's priority,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/transport/nonblocking"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 func TestTimerExpiresAfterItsLastDelay(t *testing.T) {

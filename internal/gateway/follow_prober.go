@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/fanout"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport/nonblocking"
 )
 
 // prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier

@@ -25,7 +25,7 @@ import (
 //
 // The witness keeps the nonce in memory, so its own disk is no part of the evidence. It forms a quorum with the sealed replica, and
 // therefore logs any configuration change, after which a verification might not ask it. A new epoch does not ask it either, so
-// an operator who starts one without the witness must end that process; see witnesslimit.go.
+// an operator who starts one without the witness must end that process; see disk_witnesslimit.go.
 
 const (
 	// clusterStopDuration is how long after a peer's orderly stop this store's own counts as part of a stop of the whole cluster.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 func TestVaultEvidenceLastsUntilItIsWithdrawnOrSettled(t *testing.T) {

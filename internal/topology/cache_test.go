@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 func buildTopology(version, storeID uint64) *nodepb.Topology {

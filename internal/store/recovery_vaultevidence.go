@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tessaly/registry/internal/cluster/topology"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // vaultEvidence holds what the vault nodes have reported against this store's histories. The zero value is ready to use, and
