@@ -53,7 +53,7 @@ linters:
             - {pkg: github.com/tessaly/registry/internal/devtools, desc: only commands and tests use the development tools}
         core:
           files:
-            - "**/internal/core/{registry,freshness,logentry,token}/**"
+            - "**/internal/core/{registry,validity,freshness,logentry,token}/**"
             - "!$test"
           deny:
             - {pkg: os, desc: core packages perform no I/O}
@@ -97,7 +97,7 @@ linters:
     rules:
       # The clock is forbidden only in the production code of the core packages.
       - linters: [forbidigo]
-        path-except: ^internal/core/(registry|freshness|logentry|token)/
+        path-except: ^internal/core/(registry|validity|freshness|logentry|token)/
       - linters: [forbidigo]
         path: _test\.go$
       # A deferred Close releases a resource whose writes were already checked by Sync or Flush.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/provision"
 )
@@ -72,7 +73,7 @@ func validateCertificateRequest(request pki.Request) error {
 		if err := registry.ValidateScope(scope); err != nil {
 			return withExitCode(exitUsage, err)
 		}
-		if !registry.IsReservedScope(scope) {
+		if !validity.IsReservedScope(scope) {
 			return newUsageError("--scope=%q, expected a reserved scope such as tessaly:check", scope)
 		}
 	}

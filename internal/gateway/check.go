@@ -11,6 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
@@ -100,7 +101,7 @@ func (c *check) Read() freshness.Dependencies {
 func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) {
 	account := unsafe.String(unsafe.SliceData(record.AccountName), len(record.AccountName))
 	now := c.shard.boundTimeLocked(c.arrivalTime)
-	result, reason := registry.DecideBetween(&record.Facts, now.Earliest, now.Latest)
+	result, reason := validity.DecideBetween(&record.Facts, now.Earliest, now.Latest)
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	}
@@ -111,7 +112,7 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		response.Account, response.AccountUid = account, record.AccountUID
-		response.Scopes = registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)
+		response.Scopes = validity.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)
 		response.Audiences, response.ExpireTimeUnixSeconds = record.Audiences, int64(record.Facts.Expiry)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
@@ -80,7 +81,7 @@ func computeTokenGroup(principal *nodepb.Principal) uint64 {
 	if principal.GetAccount() == "" {
 		return 0
 	}
-	scopes := slices.DeleteFunc(slices.Clone(principal.GetScopes()), func(scope string) bool { return !registry.IsReservedScope(scope) })
+	scopes := slices.DeleteFunc(slices.Clone(principal.GetScopes()), func(scope string) bool { return !validity.IsReservedScope(scope) })
 	digest := sha256.Sum256([]byte(principal.GetAccount() + "\x00" + strings.Join(scopes, "\x00")))
 	return binary.BigEndian.Uint64(digest[:])
 }

@@ -12,8 +12,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
@@ -35,7 +35,7 @@ func (c *rowCollector) applyWrites(_ context.Context, operations []client.Operat
 		case client.CreateAccount:
 			c.accountScopes[operation.Name] = operation.Scopes
 		case client.IssueToken:
-			scopes := registry.ComputeEffectiveScopes(c.accountScopes[operation.Account], operation.Scopes)
+			scopes := validity.ComputeEffectiveScopes(c.accountScopes[operation.Account], operation.Scopes)
 			c.rows[operation.TokenID] = operation.Account + "|" + strings.Join(scopes, " ") + "|" + strings.Join(operation.Audiences, " ")
 		case client.RevokeToken:
 			delete(c.rows, operation.TokenID)

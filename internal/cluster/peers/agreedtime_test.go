@@ -11,8 +11,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
@@ -198,12 +198,12 @@ func TestTwoZonesThatDriftTogetherDoNotDecideTheTime(t *testing.T) {
 
 // checkToken decides on store a about a token that expires at the system's time plus lifetime.
 func (c *monitorCluster) checkToken(lifetime time.Duration) tessalyv1.CheckResult {
-	facts := &registry.TokenFacts{
+	facts := &validity.TokenFacts{
 		Exists: true, CreatedSequence: 2, Expiry: token.Expiry(time.Now().Add(lifetime).Unix()),
-		Account: registry.AccountFacts{Exists: true, CreatedSequence: 1},
+		Account: validity.AccountFacts{Exists: true, CreatedSequence: 1},
 	}
 	bounds := c.running["a"].GetMajority().ReadForExpiry()
-	result, _ := registry.DecideBetween(facts, bounds.Earliest, bounds.Latest)
+	result, _ := validity.DecideBetween(facts, bounds.Earliest, bounds.Latest)
 	return result
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 func (e *evaluator) createAccount(request *tessalyv1.CreateAccountRequest) (effect, error) {
@@ -45,7 +46,7 @@ func newSameEntryError(name string) error {
 // authorizeScopeChange lets only an operator add a reserved scope.
 func (e *evaluator) authorizeScopeChange(oldScopes, newScopes []string) error {
 	for _, scope := range newScopes {
-		if IsReservedScope(scope) && !slices.Contains(oldScopes, scope) {
+		if validity.IsReservedScope(scope) && !slices.Contains(oldScopes, scope) {
 			return e.access.RequireOperator("grant a reserved scope")
 		}
 	}

@@ -9,12 +9,9 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/nodepb"
 )
-
-// importedSequence is the created sequence of every imported token. Its secret is older than the registry, so every
-// revocation of its account's name or of a prefix covers it, whenever that was committed.
-const importedSequence = 1
 
 // epochSize is the size of each epoch in the KindAliasEpochs row.
 const epochSize = 8
@@ -38,7 +35,7 @@ func PrepareImport(imported *tessalyv1.ImportedToken) (token.ID, error) {
 	if err != nil {
 		return token.ID{}, err
 	}
-	if index := slices.IndexFunc(imported.GetScopes(), IsReservedScope); index >= 0 {
+	if index := slices.IndexFunc(imported.GetScopes(), validity.IsReservedScope); index >= 0 {
 		return token.ID{}, newArgumentError("scope=%q is reserved, and an imported token cannot be an admin token", imported.GetScopes()[index])
 	}
 	expiry := token.NoExpiry
@@ -244,7 +241,7 @@ func (e *evaluator) importToken(id token.ID, imported *tessalyv1.ImportedToken, 
 	if unauthorizedSequence != 0 {
 		e.deleteRow(logentry.IDKey(logentry.KindTokenRevocation, id))
 	}
-	e.createToken(record, importedSequence, imported.GetDocument())
+	e.createToken(record, validity.ImportedSequence, imported.GetDocument())
 	e.putBoundID(logentry.KindSecretID, id)
 	return committed, nil
 }
@@ -262,7 +259,7 @@ func (e *evaluator) admitImportedToken(record *tokenRecord) error {
 
 func (e *evaluator) isImportRevokedByName(name string) bool {
 	facts := e.collectOwnerFacts(name, 0, nil)
-	facts.CreatedSequence = importedSequence
+	facts.CreatedSequence = validity.ImportedSequence
 	return facts.IsRevoked()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // A recovery can lose both the issuance of a token and the revocation of a name or prefix that covered it. A repeat of that
@@ -80,7 +81,7 @@ func NewLossFilter(row *logentry.RecoveryRow) func(sequence uint64) bool {
 
 func getLastSurvivingSequence(recovery *logentry.RecoveryRow) uint64 {
 	source := recovery.GetSourceEnd()
-	return max(cmp.Or(source.GetDivergedSequence(), source.GetCommittedSequence()+1)-1, importedSequence)
+	return max(cmp.Or(source.GetDivergedSequence(), source.GetCommittedSequence()+1)-1, validity.ImportedSequence)
 }
 
 // visitDeletedTokens adds the deleted tokens of the revoked names. Their sequences are unknown, but none of them was valid in the end.

@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -105,7 +106,7 @@ func (r *restorer) reapplyRotation(rotation *nodepb.LostRotation, recovery *loge
 	}
 	// The token may have expired since its rotation. A disable applies to the replacement too, and can be undone.
 	facts := r.collectTokenFacts(r.collectOwnerFacts(old.account, old.uid, r.getAccountRow(old.account)), old)
-	if facts.Account.Disabled = false; findInvalidReason(facts, 0) != tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED {
+	if facts.Account.Disabled = false; validity.FindInvalidReason(facts, 0) != tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED {
 		return false, nil
 	}
 	firstMutation, row := len(r.mutations), old.row

@@ -13,6 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // Prepared tells a gateway how to route a prepared operation.
@@ -205,4 +206,6 @@ func prepareNewToken(slot token.Slot, idField string, idText *string, ttl **dura
 }
 
 // HasReservedScope reports whether any of the scopes grants access to the registry itself.
-func HasReservedScope(scopes []string) bool { return slices.ContainsFunc(scopes, IsReservedScope) }
+func HasReservedScope(scopes []string) bool {
+	return slices.ContainsFunc(scopes, validity.IsReservedScope)
+}

@@ -9,6 +9,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -169,7 +170,7 @@ func (r *recordReader) listTokens(query *nodepb.ListTokensQuery) error {
 	return nil
 }
 
-func (r *recordReader) appendToken(ownerFacts TokenFacts, record *tokenRecord) *tessalyv1.Token {
+func (r *recordReader) appendToken(ownerFacts validity.TokenFacts, record *tokenRecord) *tessalyv1.Token {
 	message := &tessalyv1.Token{
 		TokenId: record.id.String(), Account: record.account, AccountUid: record.uid,
 		Scopes: record.row.GetScopes(), Audiences: record.row.GetAudiences(), Revision: record.row.GetRevision(),
@@ -187,11 +188,11 @@ func (r *recordReader) appendToken(ownerFacts TokenFacts, record *tokenRecord) *
 		r.getRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &byID)
 		message.RevocationSequence = max(byID.GetSequence(), facts.RevokedThrough, facts.Account.RevokedThrough)
 	}
-	if result, _ := Decide(facts, r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
+	if result, _ := validity.Decide(facts, r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		message.State = tessalyv1.RecordState_RECORD_STATE_ACTIVE
 	} else {
 		// During a quarantine, the state still shows an operator which revocations have survived.
-		message.State = cmp.Or(stateByInvalidReason[findInvalidReason(facts, r.request.GetNow())], tessalyv1.RecordState_RECORD_STATE_QUARANTINED)
+		message.State = cmp.Or(stateByInvalidReason[validity.FindInvalidReason(facts, r.request.GetNow())], tessalyv1.RecordState_RECORD_STATE_QUARANTINED)
 	}
 	return message
 }

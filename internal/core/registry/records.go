@@ -6,6 +6,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // tokenRecord is a token's row with the parts of its key.
@@ -122,8 +123,8 @@ func (t *transaction) isIDRevoked(id token.ID) bool {
 }
 
 // collectAccountFacts returns the facts of one UID. row is the name's account row, or nil.
-func (t *transaction) collectAccountFacts(name string, uid uint64, row *logentry.AccountRow) AccountFacts {
-	facts := AccountFacts{RevokedThrough: t.getRevokedThrough(logentry.KindAccountRevocation, name)}
+func (t *transaction) collectAccountFacts(name string, uid uint64, row *logentry.AccountRow) validity.AccountFacts {
+	facts := validity.AccountFacts{RevokedThrough: t.getRevokedThrough(logentry.KindAccountRevocation, name)}
 	if row != nil && row.GetUid() == uid {
 		facts.Exists, facts.Disabled, facts.CreatedSequence = true, row.GetDisabled(), row.GetCreatedSequence()
 	}
@@ -131,8 +132,8 @@ func (t *transaction) collectAccountFacts(name string, uid uint64, row *logentry
 }
 
 // collectOwnerFacts returns the facts that all tokens of one UID share.
-func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.AccountRow) TokenFacts {
-	facts := TokenFacts{
+func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.AccountRow) validity.TokenFacts {
+	facts := validity.TokenFacts{
 		Watermark:          t.getWatermark(),
 		QuarantinedThrough: GetQuarantinedThrough(t.getRecovery()),
 		Account:            t.collectAccountFacts(name, uid, row),
@@ -144,7 +145,7 @@ func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.A
 }
 
 // collectTokenFacts completes the result of collectOwnerFacts for one existing token.
-func (t *transaction) collectTokenFacts(facts TokenFacts, record *tokenRecord) *TokenFacts {
+func (t *transaction) collectTokenFacts(facts validity.TokenFacts, record *tokenRecord) *validity.TokenFacts {
 	facts.Expiry, facts.Exists, facts.CreatedSequence = record.id.Expiry(), true, record.row.GetCreatedSequence()
 	facts.Revoked = t.isIDRevoked(record.id)
 	return &facts

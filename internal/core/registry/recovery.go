@@ -13,7 +13,7 @@ import (
 // maxEarlierRecoveries bounds logentry.RecoveryRow.EarlierRecoveries.
 const maxEarlierRecoveries = 16
 
-// GetQuarantinedThrough returns the highest created sequence of a record that Decide must refuse, or zero if the
+// GetQuarantinedThrough returns the highest created sequence of a record that validity.Decide must refuse, or zero if the
 // shard has had no recovery or its quarantine has ended.
 func GetQuarantinedThrough(recovery *logentry.RecoveryRow) uint64 {
 	if recovery.GetAcceptedBy() != "" {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // AccountAccess is the fields of an account that decide what its tokens grant. Scopes is never modified in place.
@@ -57,7 +58,7 @@ func mergeAccountAccess(live, target AccountAccess, written *logentry.FencedWrit
 	merged := target
 	if written.GetScopes() {
 		merged.Scopes = slices.DeleteFunc(slices.Clone(live.Scopes), func(scope string) bool {
-			return IsReservedScope(scope) && target.lacksScope(scope) && !written.GetScopesByOperator()
+			return validity.IsReservedScope(scope) && target.lacksScope(scope) && !written.GetScopesByOperator()
 		})
 	}
 	if written.GetDisabled() && (live.Disabled || written.GetDisabledByOperator() || !HasReservedScope(merged.Scopes)) {
@@ -65,7 +66,7 @@ func mergeAccountAccess(live, target AccountAccess, written *logentry.FencedWrit
 	}
 	// With these scopes only an operator could have undone a disable. A row of an earlier release does not tell an
 	// operator's disable from an enable.
-	regainsReservedScope := slices.ContainsFunc(merged.Scopes, func(scope string) bool { return IsReservedScope(scope) && live.lacksScope(scope) })
+	regainsReservedScope := slices.ContainsFunc(merged.Scopes, func(scope string) bool { return validity.IsReservedScope(scope) && live.lacksScope(scope) })
 	if regainsReservedScope && (written.GetHasDisable() || written.GetDisabledByOperator()) && !written.GetEnabledByOperator() {
 		merged.Disabled = true
 	}

@@ -157,7 +157,7 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	a.report.TokensRemoved++
 }
 
-// isCreatedAfterFence judges an imported token by its commit time, because all of them have importedSequence. A shard's
+// isCreatedAfterFence judges an imported token by its commit time, because all of them have validity.ImportedSequence. A shard's
 // commit times increase strictly.
 func (a *stepApplier) isCreatedAfterFence(row *logentry.TokenRow) bool {
 	return row.GetCreatedSequence() > a.fence.GetSequence() || row.GetImported() && row.GetCreateTime() > a.job.GetFenceTime()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // BoundLostRevocations lowers, in place, the sequence of each revocation of a name or prefix so that it spares the
@@ -72,14 +73,14 @@ type createdRow interface {
 
 // findRevocationBounds returns the sequence of the last covered record that was created by latestCommitTime, and the one before the first later record.
 func findRevocationBounds(reader Reader, revocation lostRevocation, latestCommitTime int64) (lastEarlier, beforeFirstLater uint64, err error) {
-	lastEarlier, beforeFirstLater = uint64(importedSequence), revocation.sequence
+	lastEarlier, beforeFirstLater = uint64(validity.ImportedSequence), revocation.sequence
 	scanRows := func(kind logentry.Kind, row createdRow) (decodeErr error) {
 		start, end := revocation.getRange().KeyBounds(kind)
 		err := reader.Scan(start, end, func(_, value []byte) bool {
 			row.Reset()
 			decodeErr = row.UnmarshalVT(value)
 			switch created := row.GetCreatedSequence(); {
-			case created <= importedSequence || created > revocation.sequence:
+			case created <= validity.ImportedSequence || created > revocation.sequence:
 			case row.GetCreateTime() > latestCommitTime:
 				beforeFirstLater = min(beforeFirstLater, created-1)
 			default:

@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, error) {
@@ -151,7 +152,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
-	if result, reason := Decide(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+	if result, reason := validity.Decide(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
 		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
@@ -160,7 +161,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 		}
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
 	}
-	if facts.isExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
+	if facts.IsExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s may have expired: the zones' clocks disagree by %s", old.id, e.ClockUncertainty)
 	}
 	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // minSecretLength is the number of token characters after token.Prefix from which text counts as a
@@ -90,7 +91,7 @@ func ValidateRequestID(requestID string) error {
 
 // ValidateScope checks a scope. A reserved one must name a permission, and may add a prefix.
 func ValidateScope(scope string) error {
-	if err := validateText("scope", scope, MaxScopeLength, labelAlphabet); err != nil || !IsReservedScope(scope) {
+	if err := validateText("scope", scope, MaxScopeLength, labelAlphabet); err != nil || !validity.IsReservedScope(scope) {
 		return err
 	}
 	_, prefix, ok := parseReservedScope(scope)

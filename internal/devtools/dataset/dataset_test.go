@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 const sampleCount = 50_000
@@ -62,7 +63,7 @@ func TestScopeNamesAreValid(t *testing.T) {
 	requireSortedSet(t, getVocabulary().scopes)
 	for _, scope := range getVocabulary().scopes {
 		require.NoError(t, registry.ValidateScope(scope))
-		require.False(t, registry.IsReservedScope(scope))
+		require.False(t, validity.IsReservedScope(scope))
 		require.True(t, 30 <= len(scope) && len(scope) <= 50, scope)
 	}
 }
@@ -79,7 +80,7 @@ func TestEveryAccountAndEveryTenthTokenHasItsOwnScopes(t *testing.T) {
 			requireSortedSet(t, values)
 		}
 		require.NotEqual(t, accountScopes, revisedScopes)
-		granted := registry.ComputeEffectiveScopes(revisedScopes, tokenScopes)
+		granted := validity.ComputeEffectiveScopes(revisedScopes, tokenScopes)
 		require.Contains(t, granted, generator.GrantedScope(account, token))
 		if tokenScopes != nil {
 			ownListCount++

@@ -15,8 +15,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 const (
@@ -142,13 +142,13 @@ func (m *mockRegistry) computeAnswerAt(checkNumber int64, secret, scope string) 
 	account, accountExists := m.accounts[record.account]
 	countAtRevocation, isRevoked := m.revocations[id.String()]
 	isRevoked = isRevoked && (account.disabled || m.staleCheckCount == 0 || checkNumber > countAtRevocation+m.staleCheckCount)
-	result, reason := registry.Decide(&registry.TokenFacts{
+	result, reason := validity.Decide(&validity.TokenFacts{
 		Expiry: id.Expiry(), Exists: exists, Revoked: isRevoked, CreatedSequence: 2,
-		Account: registry.AccountFacts{Exists: accountExists, Disabled: account.disabled, CreatedSequence: 1},
+		Account: validity.AccountFacts{Exists: accountExists, Disabled: account.disabled, CreatedSequence: 1},
 	}, time.Now().UnixNano())
 	answer := Answer{Result: result, Reason: reason}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
-		answer.Account, answer.Scopes = record.account, registry.ComputeEffectiveScopes(account.scopes, record.scopes)
+		answer.Account, answer.Scopes = record.account, validity.ComputeEffectiveScopes(account.scopes, record.scopes)
 		answer.Audiences = record.audiences
 		if answer.IsRequirementMet = scope != ""; scope != "" && !m.ignoresScopes && !slices.Contains(answer.Scopes, scope) {
 			answer = Answer{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, Reason: tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE}

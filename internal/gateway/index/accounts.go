@@ -6,7 +6,7 @@ import (
 	"iter"
 	"math"
 
-	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 const (
@@ -45,8 +45,8 @@ type accountEntry struct {
 	inlineName [inlineNameSize]byte
 }
 
-func (e *accountEntry) getFacts() registry.AccountFacts {
-	return registry.AccountFacts{Exists: e.exists, Disabled: e.disabled, CreatedSequence: e.createdSequence, RevokedThrough: e.accountRevokedThrough}
+func (e *accountEntry) getFacts() validity.AccountFacts {
+	return validity.AccountFacts{Exists: e.exists, Disabled: e.disabled, CreatedSequence: e.createdSequence, RevokedThrough: e.accountRevokedThrough}
 }
 
 // accountTable is a chained hash table by name whose entries never move.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 // TestNameWithManyUIDs gives each UID of one name at most one token, and changes the rows at random. Other accounts
@@ -48,7 +48,7 @@ func TestNameWithManyUIDs(t *testing.T) {
 			var actual Record
 			index.Lookup(new(buildID(-int(uid))), &actual, new(Storage))
 			require.Equal(t, uid, actual.AccountUID, "step=%d", step)
-			require.Equal(t, registry.AccountFacts{Exists: uid == liveUID, RevokedThrough: accountRevokedThrough}, actual.Facts.Account, "step=%d", step)
+			require.Equal(t, validity.AccountFacts{Exists: uid == liveUID, RevokedThrough: accountRevokedThrough}, actual.Facts.Account, "step=%d", step)
 			require.Equal(t, tokensRevokedThrough, actual.Facts.RevokedThrough, "step=%d", step)
 		}
 		var chainedCount int

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/devtools/dataset"
 )
 
@@ -150,7 +150,7 @@ func BenchmarkVariedData(b *testing.B) {
 				storage.Reset()
 				shards.indexes[shards.findAccount(number)%benchmarkShardCount].Lookup(new(buildRandomID(number)), &record, &storage)
 				response = append(response[:0], record.AccountName...)
-				for _, scope := range registry.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes) {
+				for _, scope := range validity.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes) {
 					response = append(response, scope...)
 				}
 			}

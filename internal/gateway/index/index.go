@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 const (
@@ -77,7 +78,7 @@ func (x *Index) GetEpoch() uint64 { return x.epoch }
 // Record is the result of a look-up. The fields after Facts are set if Facts.Exists is true. The slices belong to
 // the look-up's Storage.
 type Record struct {
-	Facts       registry.TokenFacts
+	Facts       validity.TokenFacts
 	AccountName []byte
 	AccountUID  uint64
 	// The lists and limits may be empty if a revocation covers the token.
@@ -94,7 +95,7 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 	if x.isWithinWatermarkStep(id.Expiry()) {
 		dependencies[3] = watermarkKey
 	}
-	*record = Record{Facts: registry.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
+	*record = Record{Facts: validity.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
 	entry := x.tokens.find(&key, hash)
 	if entry == nil {
 		return dependencies
@@ -120,7 +121,7 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 }
 
 // collectOwnerFacts sets the facts that relate an existing token to its account, which has that name.
-func (x *Index) collectOwnerFacts(entry *tokenEntry, name []byte, facts *registry.TokenFacts) {
+func (x *Index) collectOwnerFacts(entry *tokenEntry, name []byte, facts *validity.TokenFacts) {
 	account := x.accounts.getEntry(entry.account)
 	facts.CreatedSequence, facts.Account = entry.createdSequence(), account.getFacts()
 	var tokensRevokedThrough uint64

@@ -13,8 +13,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
 )
 
 func buildID(number int) token.ID {
@@ -58,7 +58,7 @@ func getOwner(number int) (name string, uid uint64) {
 }
 
 func (m *model) lookUp(number int) Record {
-	expected := Record{Facts: registry.TokenFacts{Expiry: buildID(number).Expiry(), Revoked: m.revokedTokens[number]}}
+	expected := Record{Facts: validity.TokenFacts{Expiry: buildID(number).Expiry(), Revoked: m.revokedTokens[number]}}
 	row := m.tokens[number]
 	if row == nil {
 		return expected
@@ -74,7 +74,7 @@ func (m *model) lookUp(number int) Record {
 		}
 	}
 	if account := m.accounts[name]; account.GetUid() == uid {
-		facts.Account = registry.AccountFacts{Exists: true, Disabled: account.GetDisabled(), CreatedSequence: account.GetCreatedSequence()}
+		facts.Account = validity.AccountFacts{Exists: true, Disabled: account.GetDisabled(), CreatedSequence: account.GetCreatedSequence()}
 		expected.AccountScopes = account.GetScopes()
 	}
 	facts.Account.RevokedThrough = m.revocationsByKind[logentry.KindAccountRevocation][name]

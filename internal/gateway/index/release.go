@@ -1,6 +1,6 @@
 package index
 
-import "github.com/tessaly/registry/internal/core/registry"
+import "github.com/tessaly/registry/internal/core/validity"
 
 // releaseStepEntries is the number of token entries after which a step of ReleaseRevokedLists ends with its partition.
 const releaseStepEntries = 4096
@@ -16,7 +16,7 @@ type listSearch struct {
 // isRevoked reports whether a revocation covers an existing token until its expiry, so that no check reads its lists again.
 // It disregards the revocation of an imported token's ID, which a leader of 31139cc may delete just after it has put the row.
 func (x *Index) isRevoked(entry *tokenEntry, accountName []byte) bool {
-	facts := registry.TokenFacts{Exists: true}
+	facts := validity.TokenFacts{Exists: true}
 	x.collectOwnerFacts(entry, accountName, &facts)
 	facts.Revoked = entry.flags&flagRevoked != 0 && !facts.MayBeImported()
 	return facts.IsRevoked()

@@ -1,4 +1,6 @@
-package registry
+// Package validity has the rule that decides whether a token is valid. The stores apply it to their rows, and the
+// gateways to their index.
+package validity
 
 import (
 	"slices"
@@ -13,6 +15,10 @@ const ReservedScopePrefix = "tessaly:"
 
 // IsReservedScope reports whether scope grants access to the registry itself.
 func IsReservedScope(scope string) bool { return strings.HasPrefix(scope, ReservedScopePrefix) }
+
+// ImportedSequence is the created sequence of every imported token. Its secret is older than the registry, so every
+// revocation of its account's name or of a prefix covers it, whenever that was committed.
+const ImportedSequence = 1
 
 // AccountFacts is the state that decides whether one account UID is usable.
 type AccountFacts struct {
@@ -31,7 +37,7 @@ func (f AccountFacts) IsRevoked() bool { return f.Exists && f.CreatedSequence <=
 type TokenFacts struct {
 	Expiry    token.Expiry
 	Watermark token.Expiry
-	// QuarantinedThrough is the result of GetQuarantinedThrough for the shard.
+	// QuarantinedThrough is the result of registry.GetQuarantinedThrough for the shard.
 	QuarantinedThrough uint64
 	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
 	Exists bool
@@ -62,7 +68,7 @@ func (f *TokenFacts) SetRevokedThrough(nameSequence uint64, nameLength int, pref
 // newer than the recovery, because its revocation, or its issuance, may have been lost. Nor is a newer token of an older
 // account valid: the account's disable, or the revocation of an ID whose issuance was then repeated, may have been lost.
 func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
-	reason := findInvalidReason(facts, now)
+	reason := FindInvalidReason(facts, now)
 	switch {
 	case facts.QuarantinedThrough != 0 && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED &&
 		(!facts.Exists || facts.CreatedSequence <= facts.QuarantinedThrough):
@@ -81,18 +87,19 @@ func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.Inva
 // if it depends on which it is.
 func DecideBetween(facts *TokenFacts, earliest, latest int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
 	result, reason := Decide(facts, earliest)
-	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID && facts.isExpired(latest) {
+	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID && facts.IsExpired(latest) {
 		result = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE
 	}
 	return result, reason
 }
 
-func (f *TokenFacts) isExpired(now int64) bool {
+// IsExpired reports whether the token has expired at time now, in Unix nanoseconds, or by the watermark.
+func (f *TokenFacts) IsExpired(now int64) bool {
 	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
 }
 
 // MayBeImported is false if the token exists and is a native one.
-func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequence == importedSequence }
+func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequence == ImportedSequence }
 
 // IsRevoked reports whether any revocation covers the existing token, which is then never valid again.
 func (f *TokenFacts) IsRevoked() bool {
@@ -101,10 +108,10 @@ func (f *TokenFacts) IsRevoked() bool {
 	return f.Revoked || f.CreatedSequence <= max(f.RevokedThrough, f.Account.RevokedThrough) || f.Account.IsRevoked()
 }
 
-// findInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
-func findInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
+// FindInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
+func FindInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 	switch {
-	case facts.isExpired(now):
+	case facts.IsExpired(now):
 		return tessalyv1.InvalidReason_INVALID_REASON_EXPIRED
 	case facts.Revoked:
 		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
