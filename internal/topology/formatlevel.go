@@ -1,6 +1,29 @@
 package topology
 
-import "github.com/tessaly/registry/internal/nodepb"
+import (
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// IsUpgraded reports whether every member has reached logentry.FormatLevel, so that the cluster may use the rows and
+// messages that the previous release would misread.
+func IsUpgraded(current *nodepb.Topology) bool {
+	return ComputeFormatLevel(current) >= logentry.FormatLevel
+}
+
+// RequireUpgraded returns a FAILED_PRECONDITION error that names a member below logentry.FormatLevel, or nil if there is none.
+func RequireUpgraded(current *nodepb.Topology) error {
+	for _, node := range current.GetNodes() {
+		if node.GetFormatLevel() < logentry.FormatLevel {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
+				"node=%q has format_level=%d, expected at least %d; upgrade or remove it first",
+				node.GetName(), node.GetFormatLevel(), logentry.FormatLevel)
+		}
+	}
+	return nil
+}
 
 // ComputeFormatLevel returns the format level that every member has reached, and whose rows the cluster may therefore have.
 func ComputeFormatLevel(current *nodepb.Topology) (level uint32) {
