@@ -5,7 +5,7 @@ The runbook's restore removed the damage, and `token reissue` put it back.
 
 **Cause.** The list took the newest row that the thief had not written. A row repeats every field, whichever one its write changed.
 
-**Fix.** `vault/trustedrecord.go` replays a record's versions, and takes from another principal's write only its difference from the previous row. A record, or a token's account, that the principal
+**Fix.** `vault/revocations/trustedrecord.go` replays a record's versions, and takes from another principal's write only its difference from the previous row. A record, or a token's account, that the principal
 created stays `created_in_interval`. A document counts only if a trusted write stored it.
 
 The history does not say which fields a request named. A write that changes nothing and stores no document must have set the scopes or the flag, so it confirms a disable or a removed scope. One that

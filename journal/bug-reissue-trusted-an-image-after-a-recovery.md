@@ -6,7 +6,7 @@
 
 **Cause.** A version from an image has no principal, so the list took it for another principal's write. The same mistake trusted a thief's write in a gap, and undid an archived deletion that the recovery had lost.
 
-**Fix.** `vault/versionorigin.go` classifies each version from the start of the interval on. An image's row that equals an earlier version is a rollback, and changes no field. Any other that may have been written since that start gives the record, and an account's tokens, the `skip_reason` `unknown_writer`. So does an entry whose previous state the vault lacks.
+**Fix.** `vault/revocations/versionorigin.go` classifies each version from the start of the interval on. An image's row that equals an earlier version is a rollback, and changes no field. Any other that may have been written since that start gives the record, and an account's tokens, the `skip_reason` `unknown_writer`. So does an entry whose previous state the vault lacks.
 
 **Failed attempt.** An independent model-run test found two regressions in the first version, on processes.
 It ignored every write after one of an unknown writer, so the line lacked the operator's later removal of a scope, or deletion. The reason for a review is now separate from the replay.

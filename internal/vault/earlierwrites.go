@@ -96,7 +96,7 @@ func findEarlierWrites(ctx context.Context, shard *history.Shard, specification 
 				return nil, err
 			} else if activity.GetFirstCommitTime() <= end.UnixNano() && isSelected(activity) {
 				found.add(&vaultv1.EarlierWriteSeries{
-					Principal: activity.GetPrincipal(), Operation: formatOperation(activity.GetOperation()),
+					Principal: activity.GetPrincipal(), Operation: logentry.FormatOperation(activity.GetOperation()),
 					Count: activity.GetOperationCount(), FirstCommitTime: convertTime(activity.GetFirstCommitTime()),
 				})
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/revocations"
 )
 
 // maxKeyEvents bounds the events of one response.
@@ -75,7 +76,7 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 			keys = append(keys, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), *tokenID))
 		}
 	}
-	versions, err := readNewestVersions(ctx, shard, append(keys, listAccountKeys(response.GetAccount())...), request)
+	versions, err := readNewestVersions(ctx, shard, append(keys, revocations.ListAccountKeys(response.GetAccount())...), request)
 	if err != nil {
 		return nil, err
 	}
@@ -88,20 +89,6 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 		response.Events = append(response.Events, event)
 	}
 	return response, nil
-}
-
-// listAccountKeys returns the keys of an account's row and of every revocation that can name it.
-func listAccountKeys(name string) (keys [][]byte) {
-	if name == "" {
-		return nil
-	}
-	for _, kind := range []logentry.Kind{logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation} {
-		keys = append(keys, logentry.NameKey(kind, name))
-	}
-	for length := range len(name) + 1 {
-		keys = append(keys, logentry.NameKey(logentry.KindPrefixRevocation, name[:length]))
-	}
-	return keys
 }
 
 // readNewestVersions returns up to one version more than the request's limit, newest first.
@@ -130,7 +117,7 @@ func describeVersion(ctx context.Context, shard *history.Shard, version *history
 	key, err := logentry.ParseKey(version.Key)
 	event := &vaultv1.KeyEvent{
 		Sequence: version.Sequence, CommitTime: convertTime(version.CommitTime), FromImage: version.FromImage, Principal: version.Principal,
-		Operation: formatOperation(version.Operation), RowType: rowTypes[key.Kind], Name: string(key.Name), Deleted: version.Deleted,
+		Operation: logentry.FormatOperation(version.Operation), RowType: rowTypes[key.Kind], Name: string(key.Name), Deleted: version.Deleted,
 	}
 	if err != nil || version.Deleted || !key.Kind.IsRestorable() {
 		return event, err

@@ -96,7 +96,7 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 			return err
 		}
 		if strings.HasPrefix(activity.GetPrefix(), b.request.GetPrefix()) {
-			b.addBucket(seriesKey{activity.GetPrincipal(), formatOperation(activity.GetOperation())}, &vaultv1.TimelineBucket{
+			b.addBucket(seriesKey{activity.GetPrincipal(), logentry.FormatOperation(activity.GetOperation())}, &vaultv1.TimelineBucket{
 				Index:          uint32((activity.GetFirstCommitTime() - start) / int64(time.Second) / b.timeline.GetBucketSeconds()),
 				OperationCount: activity.GetOperationCount(), FirstCommitTime: activity.GetFirstCommitTime(),
 			})
@@ -153,11 +153,4 @@ func selectEarlier(left, right *timestamppb.Timestamp) *timestamppb.Timestamp {
 		return right
 	}
 	return left
-}
-
-func formatOperation(operation logentry.OperationType) string {
-	if operation == logentry.OperationType_OPERATION_TYPE_UNSPECIFIED {
-		return ""
-	}
-	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_TYPE_"))
 }

@@ -1,4 +1,4 @@
-package vault
+package revocations
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -105,8 +106,8 @@ type listedRecord struct {
 }
 
 func (f *listFixture) listRecords() (records []listedRecord) {
-	page, err := listRevocations(f.t.Context(), f.shard, &vaultv1.ListRevocationsRequest{
-		Principal: suspectPrincipal, StartTime: convertTime(f.startTime), EndTime: convertTime(f.log.GetHead().GetCommitTime()),
+	page, err := ListPage(f.t.Context(), f.shard, &vaultv1.ListRevocationsRequest{
+		Principal: suspectPrincipal, StartTime: timestamppb.New(time.Unix(0, f.startTime)), EndTime: timestamppb.New(time.Unix(0, f.log.GetHead().GetCommitTime())),
 	})
 	require.NoError(f.t, err)
 	for _, record := range page.GetRecords() {

@@ -1,4 +1,6 @@
-package vault
+// Package revocations lists the accounts and tokens that one principal has revoked in an interval, each as the other
+// principals last wrote it. 'tessaly token reissue' reads that list.
+package revocations
 
 import (
 	"cmp"
@@ -8,10 +10,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -44,40 +45,15 @@ const (
 
 var errPageFull = errors.New("the page is full")
 
-func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
-	_, shardCount := a.server.archive.GetIdentity()
-	switch {
-	case shardCount == 0:
-		return nil, status.Error(codes.Unavailable, "the node has archived nothing yet")
-	case request.GetShard() >= shardCount:
-		return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", request.GetShard(), shardCount)
-	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
-		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
-	}
-	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !isRecoverySource(request.GetPrincipal()) {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
-	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
-		page, err := listRevocations(ctx, shard, request)
-		if err != nil {
-			return nil, fmt.Errorf("list revocations: shard=%d: %w", request.GetShard(), err)
-		}
-		page.ShardCount = shardCount
-		return page, nil
-	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RevocationPage, error) {
-		return vaultv1.NewAuditServiceClient(connection).ListRevocations(ctx, request)
-	})
-}
-
-// isRecoverySource reports whether principal is a vault copy or a store, which write the revocations that they send after a recovery.
-func isRecoverySource(principal string) bool {
+// IsRecoverySource reports whether principal is a vault copy or a store, which write the revocations that they send after a recovery.
+func IsRecoverySource(principal string) bool {
 	kind, name, _ := strings.Cut(principal, ":")
 	return (kind == "vault" || kind == "store") && name != ""
 }
 
 // mayBeDuplicate reports whether a version of a revocation is from an image, a recovery source or a restore job, which repeat earlier ones.
 func mayBeDuplicate(version *history.Version) bool {
-	return version.FromImage || isRecoverySource(version.Principal) || version.Operation == logentry.OperationType_OPERATION_TYPE_RESTORE
+	return version.FromImage || IsRecoverySource(version.Principal) || version.Operation == logentry.OperationType_OPERATION_TYPE_RESTORE
 }
 
 // revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
@@ -105,9 +81,13 @@ type revocationVersion struct {
 	coveredSequence uint64
 }
 
-func listRevocations(ctx context.Context, shard *history.Shard, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
+// ListPage returns the page of one shard that follows the request's page_token.
+func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
 	l := &revocationLister{shard: shard, request: request, archivedSequence: shard.GetHead().GetSequence(), byKey: map[string][]revocationVersion{}}
-	l.page = &vaultv1.RevocationPage{ArchivedThrough: convertTime(shard.GetHead().GetCommitTime()), HasGap: l.hasGap()}
+	l.page = &vaultv1.RevocationPage{HasGap: l.hasGap()}
+	if commitTime := shard.GetHead().GetCommitTime(); commitTime != 0 {
+		l.page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
+	}
 	phase, after := byte(phaseNames), request.GetPageToken()
 	if len(after) > 0 {
 		phase, after = after[0], after[1:]
@@ -136,15 +116,15 @@ func (l *revocationLister) hasGap() bool {
 	for _, extent := range l.shard.ListUnbasedExtents() {
 		gaps = append(gaps, history.Gap{After: extent.GetAfter(), Last: extent.GetLast()})
 	}
-	return floor.GetSequence() > 0 && convertTime(floor.GetCommitTime()).AsTime().After(start) ||
+	return floor.GetSequence() > 0 && time.Unix(0, floor.GetCommitTime()).After(start) ||
 		slices.ContainsFunc(gaps, func(gap history.Gap) bool {
-			return !convertTime(gap.Last.GetCommitTime()).AsTime().Before(start) && convertTime(gap.After.GetCommitTime()).AsTime().Before(end)
+			return !time.Unix(0, gap.Last.GetCommitTime()).Before(start) && time.Unix(0, gap.After.GetCommitTime()).Before(end)
 		})
 }
 
 // isSuspect reports whether the principal wrote the version in the interval.
 func (l *revocationLister) isSuspect(version *history.Version) bool {
-	commitTime := convertTime(version.CommitTime).AsTime()
+	commitTime := time.Unix(0, version.CommitTime)
 	return version.Principal == l.request.GetPrincipal() &&
 		!commitTime.Before(l.request.GetStartTime().AsTime()) && !commitTime.After(l.request.GetEndTime().AsTime())
 }
@@ -313,9 +293,23 @@ func (l *revocationLister) readHistory(ctx context.Context, key []byte) (version
 	}), nil
 }
 
+// ListAccountKeys returns the keys of an account's row and of every revocation that can name it.
+func ListAccountKeys(name string) (keys [][]byte) {
+	if name == "" {
+		return nil
+	}
+	for _, kind := range []logentry.Kind{logentry.KindAccount, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation} {
+		keys = append(keys, logentry.NameKey(kind, name))
+	}
+	for length := range len(name) + 1 {
+		keys = append(keys, logentry.NameKey(logentry.KindPrefixRevocation, name[:length]))
+	}
+	return keys
+}
+
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
 func (l *revocationLister) listCovering(name string, createdSequence uint64) (covering []*history.Version) {
-	for _, key := range listAccountKeys(name) {
+	for _, key := range ListAccountKeys(name) {
 		for _, revocation := range l.byKey[string(key)] {
 			if createdSequence <= revocation.coveredSequence {
 				covering = append(covering, revocation.Version)
@@ -366,7 +360,7 @@ func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 	}) {
 		record.SkipReason = skipRevokedByOthers
 	}
-	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), convertTime(row.GetCreateTime())
+	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), timestamppb.New(time.Unix(0, row.GetCreateTime()))
 	return l.addRecord(ctx, record, revocation, fields.document)
 }
 
@@ -431,7 +425,7 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	}
 	record := &vaultv1.RevokedRecord{
 		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
-		CreateTime: convertTime(row.GetCreateTime()), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
+		CreateTime: timestamppb.New(time.Unix(0, row.GetCreateTime())), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
 	}
 	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
 		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
@@ -445,7 +439,7 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	switch {
 	case err != nil:
 		return err
-	case !key.TokenID.Expiry().Time().After(convertTime(revocation.CommitTime).AsTime()):
+	case !key.TokenID.Expiry().Time().After(time.Unix(0, revocation.CommitTime)):
 		record.SkipReason = skipExpired
 	case hasOther:
 		record.SkipReason = skipRevokedByOthers
@@ -476,7 +470,7 @@ func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey l
 
 // addRecord completes a record with document, which may be nil.
 func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, document *history.Version) error {
-	record.RevokeTime, record.Operation = convertTime(revocation.CommitTime), formatOperation(revocation.Operation)
+	record.RevokeTime, record.Operation = timestamppb.New(time.Unix(0, revocation.CommitTime)), logentry.FormatOperation(revocation.Operation)
 	record.ArchivedSequence = l.archivedSequence
 	if document != nil && !document.Deleted {
 		err := l.shard.LoadValues(ctx, []*history.Version{document})

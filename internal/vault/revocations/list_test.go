@@ -1,4 +1,4 @@
-package vault
+package revocations
 
 import (
 	"context"
@@ -72,7 +72,7 @@ func TestRevocationListDoesNotHoldEveryVersionOfARow(t *testing.T) {
 
 	request := &vaultv1.ListRevocationsRequest{Principal: "client:suspect", StartTime: timestamppb.New(time.Unix(0, 0)), EndTime: timestamppb.New(options.Clock.Now())}
 	ctx := &heapSamplingContext{Context: t.Context()}
-	page, err := listRevocations(ctx, shard, request)
+	page, err := ListPage(ctx, shard, request)
 	require.NoError(t, err)
 	require.Len(t, page.GetRecords(), 1)
 	require.Equal(t, expectedScopes, page.GetRecords()[0].GetScopes())

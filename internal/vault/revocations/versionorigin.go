@@ -1,9 +1,10 @@
-package vault
+package revocations
 
 import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -69,7 +70,7 @@ func (l *revocationLister) classifyImageVersion(ctx context.Context, version *hi
 }
 
 func (l *revocationLister) precedesInterval(commitTime int64) bool {
-	return convertTime(commitTime).AsTime().Before(l.request.GetStartTime().AsTime())
+	return time.Unix(0, commitTime).Before(l.request.GetStartTime().AsTime())
 }
 
 // computeMaxWriteTime returns an upper bound of the commit time of the revision in an image's account or token row.

@@ -1,0 +1,40 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/revocations"
+)
+
+func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
+	_, shardCount := a.server.archive.GetIdentity()
+	switch {
+	case shardCount == 0:
+		return nil, status.Error(codes.Unavailable, "the node has archived nothing yet")
+	case request.GetShard() >= shardCount:
+		return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", request.GetShard(), shardCount)
+	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
+		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
+	}
+	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !revocations.IsRecoverySource(request.GetPrincipal()) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
+		page, err := revocations.ListPage(ctx, shard, request)
+		if err != nil {
+			return nil, fmt.Errorf("list revocations: shard=%d: %w", request.GetShard(), err)
+		}
+		page.ShardCount = shardCount
+		return page, nil
+	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RevocationPage, error) {
+		return vaultv1.NewAuditServiceClient(connection).ListRevocations(ctx, request)
+	})
+}
