@@ -14,7 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/knownbug"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func (c *testCluster) runClusterCommand(expectedExitCode int, args ...string) (stderr string) {
@@ -128,9 +128,9 @@ func TestVaultNodeIsRemovedAndAddedUnderLoad(t *testing.T) {
 	c := startRestoreCluster(t, shortLogOptions)
 	load := c.startSteadyLoad()
 	c.requireCompleteArchive()
-	restartWith := func(name string, adjust func(*vault.Config)) {
-		path := vault.Directory(c.Directory()).NodeConfigFile(name)
-		vaultConfig, err := vault.LoadConfig(path)
+	restartWith := func(name string, adjust func(*setup.Config)) {
+		path := setup.Directory(c.Directory()).NodeConfigFile(name)
+		vaultConfig, err := setup.LoadConfig(path)
 		require.NoError(t, err)
 		adjust(vaultConfig)
 		require.NoError(t, config.Write(path, vaultConfig))
@@ -140,16 +140,16 @@ func TestVaultNodeIsRemovedAndAddedUnderLoad(t *testing.T) {
 	}
 	require.NoError(t, c.KillNodes("vault-c"))
 	require.NoError(t, c.WipeData("vault-c"))
-	members := map[string][]vault.Member{}
+	members := map[string][]setup.Member{}
 	for _, name := range []string{"vault-a", "vault-b"} {
-		restartWith(name, func(node *vault.Config) { members[name], node.Nodes = node.Nodes, node.Nodes[:2] })
+		restartWith(name, func(node *setup.Config) { members[name], node.Nodes = node.Nodes, node.Nodes[:2] })
 	}
 	// The new copy must get these entries from the other copies.
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	truncateLogsBeyond(c.testCluster, c.getReplica("a1", ledgerAccount).GetLastIndex())
 
 	for name, nodes := range members {
-		restartWith(name, func(node *vault.Config) { node.Nodes = nodes })
+		restartWith(name, func(node *setup.Config) { node.Nodes = nodes })
 	}
 	c.startNodes("vault-c")
 	c.requireCompleteArchive()

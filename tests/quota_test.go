@@ -15,7 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // buildLongestNames returns count distinct scopes or audiences of the greatest length.
@@ -201,7 +201,7 @@ func TestVaultAlarmNamesThePrincipalThatFillsIt(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{})
 	adminToken := c.createAccountWithToken("admins/writer", "tessaly:write")
 	c.waitForAlarm("filling", false)
-	c.reconfigureVaultNodes(func(node *vault.Config) { node.FillAlarmHorizon.Duration = math.MaxInt64 })
+	c.reconfigureVaultNodes(func(node *setup.Config) { node.FillAlarmHorizon.Duration = math.MaxInt64 })
 
 	writer := c.testCluster.openAdminClient("a1", adminToken.Token)
 	deletes := slices.Repeat([]client.Operation{client.DeleteAccount{Name: strings.Repeat("x", registry.MaxNameLength)}}, registry.MaxBatchOperations)

@@ -14,7 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/provision"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func TestLostRevocationOfASecretCoversItsSecondImport(t *testing.T) {
@@ -84,25 +84,25 @@ func TestCopyThatBackfillsALostRevocationAfterItsReportStopsTheChecks(t *testing
 		pending := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait").Shards[0].PendingCopies
 		return expectTrue(slices.Equal(pending, []string{"zone-a"}), "pending_copies=%v", pending)
 	})
-	restartCopy := func(name string, adjust func(*vault.Config)) {
-		path := vault.Directory(c.Directory()).NodeConfigFile(name)
-		node, err := vault.LoadConfig(path)
+	restartCopy := func(name string, adjust func(*setup.Config)) {
+		path := setup.Directory(c.Directory()).NodeConfigFile(name)
+		node, err := setup.LoadConfig(path)
 		require.NoError(t, err)
 		adjust(node)
 		require.NoError(t, errors.Join(c.KillNodes(name), config.Write(path, node)))
 		c.startNodes(name)
 	}
 	// A copy retries an epoch boundary after 120 flush intervals.
-	restartCopy("vault-b", func(node *vault.Config) { node.FlushInterval.Duration = 20 * time.Millisecond })
+	restartCopy("vault-b", func(node *setup.Config) { node.FlushInterval.Duration = 20 * time.Millisecond })
 	require.NoError(t, c.WaitUntilReady(c.ctx, "vault-b"))
 	c.waitUntilCopyHas("zone-b", time.Now())
 	var stores map[string]string
-	restartCopy("vault-a", func(node *vault.Config) {
+	restartCopy("vault-a", func(node *setup.Config) {
 		stores, node.Stores = node.Stores, map[string]string{"a1": c.getNode("vault-a").GRPCAddress}
 	})
 	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 
-	restartCopy("vault-a", func(node *vault.Config) { node.Stores = stores })
+	restartCopy("vault-a", func(node *setup.Config) { node.Stores = stores })
 	c.waitUntilRevoked(revoked.TokenID)
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const (
@@ -262,14 +262,14 @@ func (c *restoreCluster) waitForArchive(instant time.Time) (copies []vaultCopySt
 
 // fillVaultDisks restarts every vault node with a free-space minimum that stops its ingest.
 func (c *restoreCluster) fillVaultDisks() {
-	c.reconfigureVaultNodes(func(node *vault.Config) { node.MinimumFreeSpace = 1 << 30 * config.GiB })
+	c.reconfigureVaultNodes(func(node *setup.Config) { node.MinimumFreeSpace = 1 << 30 * config.GiB })
 }
 
-func (c *restoreCluster) reconfigureVaultNodes(adjust func(*vault.Config)) {
+func (c *restoreCluster) reconfigureVaultNodes(adjust func(*setup.Config)) {
 	require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
 	for _, name := range c.listVaultNodes() {
-		path := vault.Directory(c.Directory()).NodeConfigFile(name)
-		vaultConfig, err := vault.LoadConfig(path)
+		path := setup.Directory(c.Directory()).NodeConfigFile(name)
+		vaultConfig, err := setup.LoadConfig(path)
 		require.NoError(c.t, err)
 		adjust(vaultConfig)
 		require.NoError(c.t, config.Write(path, vaultConfig))

@@ -15,6 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const dividedCopyName = "divided"
@@ -36,19 +37,19 @@ func TestRestoreFromCopyThatIsDividedOverTwoNodes(t *testing.T) {
 
 // startDividedCopy runs a further copy as two nodes in this process, and returns a profile with only the first.
 func (c *restoreCluster) startDividedCopy() (profilePath string) {
-	directory := vault.Directory(c.Directory())
+	directory := setup.Directory(c.Directory())
 	authority, err := pki.LoadAuthority(directory.CAFile(), directory.CAKeyFile())
 	require.NoError(c.t, err)
-	members := []vault.Member{
+	members := []setup.Member{
 		{Name: "first", Zone: dividedCopyName, Address: loopbacktest.ReserveAddress(c.t)},
 		{Name: "second", Zone: dividedCopyName, Address: loopbacktest.ReserveAddress(c.t)},
 	}
 	for _, member := range members {
-		nodeConfig, err := vault.LoadConfig(directory.NodeConfigFile("vault-a"))
+		nodeConfig, err := setup.LoadConfig(directory.NodeConfigFile("vault-a"))
 		require.NoError(c.t, err)
 		nodeDirectory := c.t.TempDir()
-		nodeConfig.Name, nodeConfig.Nodes, nodeConfig.DataDirectory, nodeConfig.Storage = member.Name, members, filepath.Join(nodeDirectory, "data"), vault.Storage{}
-		nodeConfig.Listen = vault.Listen{GRPCAddress: member.Address, HTTPAddress: "127.0.0.1:0"}
+		nodeConfig.Name, nodeConfig.Nodes, nodeConfig.DataDirectory, nodeConfig.Storage = member.Name, members, filepath.Join(nodeDirectory, "data"), setup.Storage{}
+		nodeConfig.Listen = setup.Listen{GRPCAddress: member.Address, HTTPAddress: "127.0.0.1:0"}
 		nodeConfig.TLS.CertificateFile, nodeConfig.TLS.KeyFile = filepath.Join(nodeDirectory, "node.crt"), filepath.Join(nodeDirectory, "node.key")
 		pair, err := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleVaultNode, Name: member.Name, Copy: dividedCopyName}, Hosts: []string{"127.0.0.1"}})
 		require.NoError(c.t, err)
@@ -62,7 +63,7 @@ func (c *restoreCluster) startDividedCopy() (profilePath string) {
 	return profilePath
 }
 
-func (c *restoreCluster) runVaultNode(nodeConfig *vault.Config) {
+func (c *restoreCluster) runVaultNode(nodeConfig *setup.Config) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	server, err := vault.Open(ctx, nodeConfig, new(clock.Clock), slog.New(slog.DiscardHandler))
 	require.NoError(c.t, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const (
@@ -72,7 +72,7 @@ func (c *agingCluster) skipDay() {
 
 // stepVaultClock makes the vault's wall clock differ by step from the time that has elapsed.
 func (c *agingCluster) stepVaultClock(step time.Duration) {
-	require.NoError(c.t, config.Write(c.clockFile, &vault.ClockOffsets{Elapsed: config.Duration{Duration: c.elapsed}, StepSeconds: int64(step.Seconds())}))
+	require.NoError(c.t, config.Write(c.clockFile, &setup.ClockOffsets{Elapsed: config.Duration{Duration: c.elapsed}, StepSeconds: int64(step.Seconds())}))
 }
 
 // waitForImages waits until every copy has a recent image of every shard.

@@ -13,7 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const day = 24 * time.Hour
@@ -127,7 +127,7 @@ func (c *restoreCluster) waitForAlarm(alarmType string, isExpected bool) {
 
 // findFirstStoredSequence returns the oldest entry of shard 0 that any store offers to the vault.
 func (c *restoreCluster) findFirstStoredSequence() uint64 {
-	vaultConfig, err := vault.LoadConfig(vault.Directory(c.Directory()).NodeConfigFile(c.listVaultNodes()[0]))
+	vaultConfig, err := setup.LoadConfig(setup.Directory(c.Directory()).NodeConfigFile(c.listVaultNodes()[0]))
 	require.NoError(c.t, err)
 	credentials, err := pki.Load(vaultConfig.TLS.Files())
 	require.NoError(c.t, err)

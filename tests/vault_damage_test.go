@@ -13,7 +13,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // segmentDamages lists the ways to damage a segment file.
@@ -106,7 +106,7 @@ func (c *restoreCluster) stopVaultAtOneSequence() (sequence uint64) {
 
 func (c *restoreCluster) verifyOffline(expectedExitCode int, name string) copyReport {
 	c.t.Helper()
-	return c.runVaultCommand(expectedExitCode, "verify", "--offline", "--config", vault.Directory(c.Directory()).NodeConfigFile(name))[0]
+	return c.runVaultCommand(expectedExitCode, "verify", "--offline", "--config", setup.Directory(c.Directory()).NodeConfigFile(name))[0]
 }
 
 // damageCopy applies each of segmentDamages to its period, and requires that exactly the damaged segments are

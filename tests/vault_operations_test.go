@@ -10,13 +10,13 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func TestEscrowedKeysAndObjectsSufficeAfterARotation(t *testing.T) {
 	const name = "vault-a"
 	c := startRestoreCluster(t, devcluster.Options{ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
-	configFile, escrowFile := vault.Directory(c.Directory()).NodeConfigFile(name), filepath.Join(t.TempDir(), "escrow.json")
+	configFile, escrowFile := setup.Directory(c.Directory()).NodeConfigFile(name), filepath.Join(t.TempDir(), "escrow.json")
 	first := c.commitWrite(client.CreateAccount{Name: versionedAccount, Document: []byte("first key")})
 	c.waitForCompleteHistory(first.CommitTime)
 	require.NoError(t, c.StopNodes(name))
@@ -29,7 +29,7 @@ func TestEscrowedKeysAndObjectsSufficeAfterARotation(t *testing.T) {
 
 	// No store and no other copy can supply the entries again.
 	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
-	vaultConfig, err := vault.LoadConfig(configFile)
+	vaultConfig, err := setup.LoadConfig(configFile)
 	require.NoError(t, err)
 	for _, directory := range []string{"index", "checkpoints", "staging"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(vaultConfig.DataDirectory, directory)))

@@ -12,11 +12,11 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func (c *restoreCluster) getVaultDataDirectory(name string) string {
-	vaultConfig, err := vault.LoadConfig(vault.Directory(c.Directory()).NodeConfigFile(name))
+	vaultConfig, err := setup.LoadConfig(setup.Directory(c.Directory()).NodeConfigFile(name))
 	require.NoError(c.t, err)
 	return vaultConfig.DataDirectory
 }

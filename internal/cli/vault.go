@@ -23,6 +23,7 @@ import (
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const vaultProfileVariable = "TESSALY_VAULT_CONFIG"
@@ -90,11 +91,11 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 }
 
 // loadVaultNodeConfig ignores TESSALY_CONFIG, which names a client profile.
-func (app *application) loadVaultNodeConfig() (*vault.Config, error) {
+func (app *application) loadVaultNodeConfig() (*setup.Config, error) {
 	if app.configPath == "" {
 		return nil, newUsageError("this command requires --config FILE, a vault node's configuration")
 	}
-	configuration, err := vault.LoadConfig(app.configPath)
+	configuration, err := setup.LoadConfig(app.configPath)
 	return configuration, withExitCode(exitUsage, err)
 }
 

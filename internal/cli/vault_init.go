@@ -8,13 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/internal/pki"
-	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/keyring"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func newVaultInitCommand(app *application) *cobra.Command {
 	var directory string
-	var deployment vault.Deployment
+	var deployment setup.Deployment
 	var nodes []string
 	var stores map[string]string
 	command := &cobra.Command{
@@ -36,11 +36,11 @@ Run this where no operator of the live cluster has access. Give the stores only 
 			if deployment.Nodes, err = parseVaultNodes(nodes, stores); err != nil {
 				return err
 			}
-			output := vault.Directory(directory)
-			if err := vault.Initialize(output, deployment); err != nil {
+			output := setup.Directory(directory)
+			if err := setup.Initialize(output, deployment); err != nil {
 				return err
 			}
-			files := convertAll(deployment.Nodes, func(node vault.Config) string { return output.NodeConfigFile(node.Name) })
+			files := convertAll(deployment.Nodes, func(node setup.Config) string { return output.NodeConfigFile(node.Name) })
 			return app.printResult(map[string]any{"ca_file": output.CAFile(), "profile_file": output.ProfileFile(), "node_config_files": files}, func(writer io.Writer) {
 				printFields(writer, field{"vault CA", output.CAFile()}, field{"operator profile", output.ProfileFile()}, field{"nodes", formatList(files)})
 			})
@@ -56,17 +56,17 @@ Run this where no operator of the live cluster has access. Give the stores only 
 	return command
 }
 
-func parseVaultNodes(descriptions []string, stores map[string]string) ([]vault.Config, error) {
-	members, nodes := make([]vault.Member, len(descriptions)), make([]vault.Config, len(descriptions))
+func parseVaultNodes(descriptions []string, stores map[string]string) ([]setup.Config, error) {
+	members, nodes := make([]setup.Member, len(descriptions)), make([]setup.Config, len(descriptions))
 	for index, description := range descriptions {
 		described, err := new(nodeFlags).parseNode(description)
 		if err != nil || strings.Contains(description, "roles=") {
 			return nil, newUsageError("--node=%q, expected name=NAME,zone=ZONE,host=HOST and optionally port=PORT", description)
 		}
-		members[index] = vault.Member{Name: described.Name, Zone: described.Zone, Address: described.AdvertisedAddresses().GRPCAddress}
-		nodes[index] = vault.DefaultConfig()
+		members[index] = setup.Member{Name: described.Name, Zone: described.Zone, Address: described.AdvertisedAddresses().GRPCAddress}
+		nodes[index] = setup.DefaultConfig()
 		nodes[index].Name, nodes[index].Nodes, nodes[index].Stores = described.Name, members, stores
-		nodes[index].Listen = vault.Listen{GRPCAddress: described.Listen.GRPCAddress, HTTPAddress: described.Listen.HTTPAddress}
+		nodes[index].Listen = setup.Listen{GRPCAddress: described.Listen.GRPCAddress, HTTPAddress: described.Listen.HTTPAddress}
 	}
 	for index := range nodes {
 		if err := nodes[index].Validate(); err != nil {
@@ -140,7 +140,7 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
   tessaly vault certificate issue vault-a --copy a --host 10.0.1.9 --dir vault --certificate-file node.crt --key-file node.key`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			authority, err := pki.LoadAuthority(vault.Directory(directory).CAFile(), vault.Directory(directory).CAKeyFile())
+			authority, err := pki.LoadAuthority(setup.Directory(directory).CAFile(), setup.Directory(directory).CAKeyFile())
 			if err != nil {
 				return err
 			}
@@ -151,7 +151,7 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			if err := app.writeKeyPair(command.Context(), pair, certificateFile, keyFile, vault.Directory(directory)); err != nil {
+			if err := app.writeKeyPair(command.Context(), pair, certificateFile, keyFile, setup.Directory(directory)); err != nil {
 				return err
 			}
 			serial, expiry := pki.FormatSerial(pair.Certificate), timestamp(pair.Certificate.NotAfter)

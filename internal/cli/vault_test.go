@@ -21,15 +21,15 @@ import (
 	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
-	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/ingest/feedtest"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // vaultFixture is a one-node vault, created by the command line, with two mock stores that have one entry.
 type vaultFixture struct {
 	*testing.T
-	directory    vault.Directory
+	directory    setup.Directory
 	certificates *pkitest.Cluster
 }
 
@@ -41,11 +41,11 @@ func newVaultFixture(t *testing.T) *vaultFixture {
 	liveCAFile := filepath.Join(t.TempDir(), "ca.crt")
 	require.NoError(t, live.WriteCertificate(liveCAFile))
 
-	f := &vaultFixture{T: t, directory: vault.Directory(t.TempDir()), certificates: &pkitest.Cluster{ID: historytest.ClusterID, Live: live}}
+	f := &vaultFixture{T: t, directory: setup.Directory(t.TempDir()), certificates: &pkitest.Cluster{ID: historytest.ClusterID, Live: live}}
 	initialize := fmt.Sprintf("init --dir %s --cluster-id %s --live-ca %s --store a=%s --node", f.directory, historytest.ClusterID, liveCAFile, storeListener.Addr())
 	f.run(exitUsage, "%s name=vault-a,zone=a", initialize)
 	f.run(exitSuccess, "%s name=vault-a,zone=a,host=127.0.0.1,port=%d", initialize, loopbacktest.ReservePorts(t, 2))
-	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	node, err := setup.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
 	node.FlushInterval.Duration, node.MinimumFreeSpace = 10*time.Millisecond, 0
 	require.NoError(t, config.Write(f.directory.NodeConfigFile("vault-a"), node))
@@ -103,7 +103,7 @@ func TestVaultStatusShowsTheGapOfANodeWithAnExpiredCertificate(t *testing.T) {
 	t.Parallel()
 	f := newVaultFixture(t)
 	f.serve()
-	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	node, err := setup.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
 	shortLived, err := f.certificates.Vault.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleVaultNode, Name: "vault-a", Copy: "a"}, Lifetime: 8 * time.Second})
 	require.NoError(t, err)
@@ -153,7 +153,7 @@ func TestVaultStatusAndPolicyCommands(t *testing.T) {
 func TestVaultCertificateIssueKeepsExistingKeys(t *testing.T) {
 	f := newVaultFixture(t)
 	const commandLine = "certificate issue second --dir %s --certificate-file %s --key-file %s"
-	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	node, err := setup.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
 	newFile := filepath.Join(t.TempDir(), "second")
 	f.run(exitUsage, commandLine, f.directory, newFile, node.KeysFile)
@@ -167,7 +167,7 @@ func TestVaultCertificateIssueKeepsExistingKeys(t *testing.T) {
 
 func TestVaultVerifyFailsForACopyWithoutHistory(t *testing.T) {
 	f := newVaultFixture(t)
-	node, err := vault.LoadConfig(f.directory.NodeConfigFile("vault-a"))
+	node, err := setup.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(t, err)
 	node.Stores = map[string]string{"a": fmt.Sprintf("127.0.0.1:%d", loopbacktest.ReservePorts(t, 1))}
 	require.NoError(t, config.Write(f.directory.NodeConfigFile("vault-a"), node))

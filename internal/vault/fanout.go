@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // operatorHeader names the operator on whose behalf a node calls another node of its copy.
@@ -27,12 +28,12 @@ type nodeResult[T any] struct {
 
 // listCopyNodes returns the nodes that a call must cover. A call that another node has forwarded covers this
 // node alone.
-func (s *Server) listCopyNodes(ctx context.Context) []Member {
+func (s *Server) listCopyNodes(ctx context.Context) []setup.Member {
 	self := s.config.GetSelf()
 	if caller, _ := s.credentials.IdentifyCaller(ctx); caller.Role != pki.RoleVaultOperator {
-		return []Member{self}
+		return []setup.Member{self}
 	}
-	var members []Member
+	var members []setup.Member
 	for _, member := range s.config.Nodes {
 		if member.Zone == self.Zone {
 			members = append(members, member)

@@ -9,6 +9,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // bucketIndexFraction is the size of the local index relative to the entries, if those are in a bucket. docs/sizing.md
@@ -20,7 +21,7 @@ const bucketIndexFraction = 0.25
 func (s *Server) listFillAlarms() []*vaultv1.Alarm {
 	growth := s.archive.MeasureGrowth()
 	expectedBytes := float64(growth.ByteCount) * s.config.FillAlarmHorizon.Seconds() / history.GrowthWindow.Seconds()
-	if s.config.Storage.S3 != (S3Storage{}) {
+	if s.config.Storage.S3 != (setup.S3Storage{}) {
 		expectedBytes *= bucketIndexFraction
 	}
 	freeBytes := math.Inf(1)

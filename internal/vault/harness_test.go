@@ -23,6 +23,7 @@ import (
 	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/ingest/feedtest"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 const (
@@ -37,7 +38,7 @@ type harness struct {
 	random       *rand.Rand
 	cluster      *feedtest.Cluster
 	certificates *pkitest.Cluster
-	configs      map[string]*vault.Config
+	configs      map[string]*setup.Config
 	stops        map[string]func()
 	operator     *pki.Credentials
 	connections  map[string]*grpc.ClientConn
@@ -55,7 +56,7 @@ func newHarness(t testing.TB, names ...string) *harness {
 func prepareHarness(t testing.TB, shardCount uint32, names ...string) *harness {
 	h := &harness{
 		TB: t, clock: new(historytest.Clock), random: rand.New(rand.NewPCG(1, 1)), cluster: feedtest.NewCluster(shardCount),
-		configs: map[string]*vault.Config{}, stops: map[string]func(){}, connections: map[string]*grpc.ClientConn{},
+		configs: map[string]*setup.Config{}, stops: map[string]func(){}, connections: map[string]*grpc.ClientConn{},
 	}
 	listeners := map[string]net.Listener{"a": listen(t), "b": listen(t)}
 	for name, listener := range listeners {
@@ -69,30 +70,30 @@ func prepareHarness(t testing.TB, shardCount uint32, names ...string) *harness {
 	h.operator, err = pki.Load(pki.Files{CertificateFile: directory.OperatorCertificateFile(), KeyFile: directory.OperatorKeyFile(), VaultCAFile: directory.CAFile()})
 	require.NoError(t, err)
 	for _, name := range names {
-		h.configs[name], err = vault.LoadConfig(directory.NodeConfigFile(name))
+		h.configs[name], err = setup.LoadConfig(directory.NodeConfigFile(name))
 		require.NoError(t, err)
 		h.connections[name] = h.dial(h.operator, name)
 	}
 	return h
 }
 
-func (h *harness) initialize(names []string) vault.Directory {
+func (h *harness) initialize(names []string) setup.Directory {
 	live, err := pki.NewAuthority(historytest.ClusterID, pki.DomainLive)
 	require.NoError(h, err)
-	deployment := vault.Deployment{ClusterID: historytest.ClusterID, LiveCAFile: filepath.Join(h.TempDir(), "ca.crt")}
+	deployment := setup.Deployment{ClusterID: historytest.ClusterID, LiveCAFile: filepath.Join(h.TempDir(), "ca.crt")}
 	require.NoError(h, live.WriteCertificate(deployment.LiveCAFile))
-	members := make([]vault.Member, len(names))
+	members := make([]setup.Member, len(names))
 	for index, name := range names {
-		members[index] = vault.Member{Name: name, Zone: name[:1], Address: loopbacktest.ReserveAddress(h)}
-		node := vault.DefaultConfig()
+		members[index] = setup.Member{Name: name, Zone: name[:1], Address: loopbacktest.ReserveAddress(h)}
+		node := setup.DefaultConfig()
 		node.Name, node.Nodes, node.Stores = name, members, map[string]string{"a": h.cluster.Addresses["a"]}
-		node.Listen = vault.Listen{GRPCAddress: members[index].Address, HTTPAddress: loopbacktest.ReserveAddress(h)}
+		node.Listen = setup.Listen{GRPCAddress: members[index].Address, HTTPAddress: loopbacktest.ReserveAddress(h)}
 		node.FlushInterval.Duration, node.MinimumFreeSpace = 10*time.Millisecond, 0
 		deployment.Nodes = append(deployment.Nodes, node)
 	}
-	directory := vault.Directory(h.TempDir())
-	require.NoError(h, vault.Initialize(directory, deployment))
-	require.Error(h, vault.Initialize(directory, deployment))
+	directory := setup.Directory(h.TempDir())
+	require.NoError(h, setup.Initialize(directory, deployment))
+	require.Error(h, setup.Initialize(directory, deployment))
 	authority, err := pki.LoadAuthority(directory.CAFile(), directory.CAKeyFile())
 	require.NoError(h, err)
 	h.certificates = &pkitest.Cluster{ID: historytest.ClusterID, Live: live, Vault: authority}

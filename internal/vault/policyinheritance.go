@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/vault/setup"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -16,7 +17,7 @@ import (
 type policyInheritance struct {
 	server *Server
 	// pending are the nodes whose policy is not merged yet.
-	pending []Member
+	pending []setup.Member
 }
 
 func newPolicyInheritance(s *Server) *policyInheritance {
@@ -42,7 +43,7 @@ func (p *policyInheritance) run(ctx context.Context) {
 // that all copies acknowledged, so the unreachable copies are then not needed.
 func (p *policyInheritance) mergePending(ctx context.Context) {
 	hasCompleteSource := false
-	p.pending = slices.DeleteFunc(p.pending, func(member Member) bool {
+	p.pending = slices.DeleteFunc(p.pending, func(member setup.Member) bool {
 		policy, err := p.readPolicy(ctx, member)
 		if err != nil {
 			return false
@@ -60,7 +61,7 @@ func (p *policyInheritance) mergePending(ctx context.Context) {
 }
 
 // selectInheritedPolicy returns the part of a node's policy that this node takes, which may be nil.
-func (p *policyInheritance) selectInheritedPolicy(member Member, policy *vaultpb.GetPolicyResponse) *vaultpb.GetPolicyResponse {
+func (p *policyInheritance) selectInheritedPolicy(member setup.Member, policy *vaultpb.GetPolicyResponse) *vaultpb.GetPolicyResponse {
 	if p.isOfOtherCopy(member) && !p.server.archive.MayLackPolicyChange(policy.GetPolicyChangeTime()) {
 		return nil
 	}
@@ -75,7 +76,7 @@ func (p *policyInheritance) selectInheritedPolicy(member Member, policy *vaultpb
 	return inherited
 }
 
-func (p *policyInheritance) readPolicy(ctx context.Context, member Member) (*vaultpb.GetPolicyResponse, error) {
+func (p *policyInheritance) readPolicy(ctx context.Context, member setup.Member) (*vaultpb.GetPolicyResponse, error) {
 	if member.Name == p.server.config.Name {
 		return p.server.archive.GetPolicy(), nil
 	}
@@ -84,7 +85,7 @@ func (p *policyInheritance) readPolicy(ctx context.Context, member Member) (*vau
 	return vaultpb.NewPeerServiceClient(p.server.connections[member.Name]).GetPolicy(ctx, new(vaultpb.GetPolicyRequest))
 }
 
-func (p *policyInheritance) isOfOtherCopy(member Member) bool {
+func (p *policyInheritance) isOfOtherCopy(member setup.Member) bool {
 	return member.Zone != p.server.config.GetSelf().Zone
 }
 

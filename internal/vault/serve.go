@@ -7,11 +7,12 @@ import (
 
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // Serve opens and runs a node until ctx ends. If the index turns out damaged, it opens the node again, which rebuilds
 // the index. It fails if that rebuild meets damage too. It also opens the node again after history.ErrChainExtended.
-func Serve(ctx context.Context, config *Config, clock retention.Clock, logger *slog.Logger) error {
+func Serve(ctx context.Context, config *setup.Config, clock retention.Clock, logger *slog.Logger) error {
 	for isRebuild := false; ; isRebuild = true {
 		server, err := Open(ctx, config, clock, logger)
 		if err == nil {

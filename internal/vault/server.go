@@ -1,4 +1,4 @@
-// Package vault assembles a vault node: its configuration, the archive, ingest and the operator API.
+// Package vault assembles a vault node: the archive, ingest and the operator API.
 package vault
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/ingest"
 	"github.com/tessaly/registry/internal/vault/keyring"
 	"github.com/tessaly/registry/internal/vault/retention"
+	"github.com/tessaly/registry/internal/vault/setup"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -35,7 +36,7 @@ const maxMonitoringBytes = 64 << 20
 
 // Server is one vault node.
 type Server struct {
-	config      *Config
+	config      *setup.Config
 	clock       retention.Clock
 	logger      *slog.Logger
 	credentials *pki.Credentials
@@ -51,8 +52,8 @@ type Server struct {
 
 // Open binds the listeners and recovers the archive, which takes long if the index must be rebuilt. The caller
 // must call Run, which releases them.
-func Open(ctx context.Context, config *Config, clock retention.Clock, logger *slog.Logger) (*Server, error) {
-	s := &Server{config: config, clock: config.Testing.wrapClock(clock, logger), logger: logger, connections: map[string]*grpc.ClientConn{}}
+func Open(ctx context.Context, config *setup.Config, clock retention.Clock, logger *slog.Logger) (*Server, error) {
+	s := &Server{config: config, clock: config.Testing.WrapClock(clock, logger), logger: logger, connections: map[string]*grpc.ClientConn{}}
 	for _, step := range []func(context.Context) error{s.loadCredentials, s.bindListeners, s.openArchive, s.createIngester} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, s.close())
@@ -121,7 +122,7 @@ func (s *Server) listen(ctx context.Context, address string) (net.Listener, erro
 }
 
 func (s *Server) openArchive(ctx context.Context) error {
-	options, err := s.config.loadArchiveOptions(ctx)
+	options, err := loadArchiveOptions(ctx, s.config)
 	if err != nil {
 		return err
 	}
@@ -136,12 +137,12 @@ func (s *Server) openArchive(ctx context.Context) error {
 	return nil
 }
 
-func (c *Config) loadArchiveOptions(ctx context.Context) (history.Options, error) {
+func loadArchiveOptions(ctx context.Context, c *setup.Config) (history.Options, error) {
 	keys, err := keyring.Load(c.KeysFile)
 	if err != nil {
 		return history.Options{}, err
 	}
-	store, err := c.openObjectStore(ctx)
+	store, err := c.OpenObjectStore(ctx)
 	return history.Options{
 		Copy: c.GetSelf().Zone, Store: store, Keys: keys, FS: vfs.Default, Directory: c.DataDirectory,
 		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace), MaintenanceRate: int64(c.MaintenanceRate),
@@ -174,7 +175,7 @@ func (s *Server) createIngester(context.Context) (err error) {
 	s.ingester = ingest.New(ingest.Options{
 		Archive: s.archive, Stores: s.stores, Peers: peers, Clock: s.clock, Logger: s.logger,
 		FlushInterval: s.config.FlushInterval.Duration, ImageInterval: s.config.ImageInterval.Duration,
-		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration, MeasureSpace: s.config.measureSpace,
+		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration, MeasureSpace: s.config.MeasureSpace,
 	})
 	return nil
 }

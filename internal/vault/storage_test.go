@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/objectstore/objectstoretest"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // TestNodeRecoversFromABucketWithHiddenObjects lets the bucket's root overwrite and delete every key, and loses
@@ -27,7 +27,7 @@ func TestNodeRecoversFromABucketWithHiddenObjects(t *testing.T) {
 	// The server refuses a lock that ends in its own past.
 	h.clock.Jump(time.Since(h.clock.Now()))
 	node := h.configs["a1"]
-	node.Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, Prefix: "vault", CredentialsFile: server.CredentialsFile}
+	node.Storage.S3 = setup.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, Prefix: "vault", CredentialsFile: server.CredentialsFile}
 	require.NoError(t, node.Validate())
 	h.start("a1")
 	h.writeSegment(50, "a1")
@@ -60,7 +60,7 @@ func TestForeignObjectsInABucketRaiseAnAlarmAndStopNothing(t *testing.T) {
 	bucket := server.CreateBucket(t)
 	h := prepareHarness(t, testShardCount, "a1")
 	h.clock.Jump(time.Since(h.clock.Now()))
-	h.configs["a1"].Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
+	h.configs["a1"].Storage.S3 = setup.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
 	h.start("a1")
 	h.writeSegment(10, "a1")
 
@@ -94,7 +94,7 @@ func TestLegalHoldIsSetOnEveryObjectOfABucket(t *testing.T) {
 	bucket := server.CreateBucket(t)
 	h := prepareHarness(t, testShardCount, "a1")
 	h.clock.Jump(time.Since(h.clock.Now()))
-	h.configs["a1"].Storage.S3 = vault.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
+	h.configs["a1"].Storage.S3 = setup.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: bucket, CredentialsFile: server.CredentialsFile}
 	waitForHolds := func(expected bool) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			objectCount := 0

@@ -10,6 +10,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func (v *vaultService) Verify(ctx context.Context, request *vaultv1.VerifyRequest) (*vaultv1.VerifyResponse, error) {
@@ -37,8 +38,8 @@ func (v *vaultService) Verify(ctx context.Context, request *vaultv1.VerifyReques
 
 // VerifyOffline verifies a node's objects with only its storage and keys, and changes nothing. It needs no
 // certificate, index or running process.
-func VerifyOffline(ctx context.Context, config *Config) (*vaultv1.VerifyResponse, error) {
-	options, err := config.loadArchiveOptions(ctx)
+func VerifyOffline(ctx context.Context, config *setup.Config) (*vaultv1.VerifyResponse, error) {
+	options, err := loadArchiveOptions(ctx, config)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/provision"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // manifestVersion is the format version of cluster.json.
@@ -131,7 +131,7 @@ func (c *Cluster) ClientConfigFile() string { return provision.Directory(c.direc
 
 // VaultClientConfigFile returns the path of the vault operator's profile.
 func (c *Cluster) VaultClientConfigFile() string {
-	return vault.Directory(c.directory).ProfileFile()
+	return setup.Directory(c.directory).ProfileFile()
 }
 
 // Manifest returns the description as of this value's last operation. The caller must not modify it.

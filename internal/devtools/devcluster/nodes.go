@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/provision"
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 // logTailBytes is how much of a log file an error message includes.
@@ -34,7 +34,7 @@ func (c *Cluster) startNode(manifest *Manifest, node *Node) (err error) {
 	directory := c.getNodeDirectory(node.Name)
 	arguments := []string{"serve", "--config", provision.Directory(c.directory).NodeConfigFile(node.Name)}
 	if node.HasRole(RoleVault) {
-		arguments = []string{"vault", "serve", "--config", vault.Directory(c.directory).NodeConfigFile(node.Name)}
+		arguments = []string{"vault", "serve", "--config", setup.Directory(c.directory).NodeConfigFile(node.Name)}
 	} else if err := c.createRuntimeDirectory(manifest, node.Name); err != nil {
 		return err
 	}

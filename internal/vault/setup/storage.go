@@ -1,4 +1,4 @@
-package vault
+package setup
 
 import (
 	"cmp"
@@ -76,8 +76,8 @@ func (s *S3Storage) parseEndpoint() (*url.URL, error) {
 	return endpoint, nil
 }
 
-// openObjectStore writes nothing, so that offline verification can use it.
-func (c *Config) openObjectStore(ctx context.Context) (objectstore.Store, error) {
+// OpenObjectStore writes nothing, so that offline verification can use it.
+func (c *Config) OpenObjectStore(ctx context.Context) (objectstore.Store, error) {
 	bucket := c.Storage.S3
 	if bucket == (S3Storage{}) {
 		return objectstore.NewDirectory(vfs.Default, c.getObjectDirectory()), nil

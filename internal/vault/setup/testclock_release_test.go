@@ -1,6 +1,6 @@
 //go:build !testhooks
 
-package vault_test
+package setup_test
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 )
 
 func TestReleaseBuildRefusesAClockFile(t *testing.T) {
-	node := prepareHarness(t, testShardCount, "a1").configs["a1"]
+	node := createValidConfig()
 	node.Testing.ClockFile = "clock.toml"
 	require.ErrorContains(t, node.Validate(), "testing.clock_file")
 }

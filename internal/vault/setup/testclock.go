@@ -1,6 +1,6 @@
 //go:build testhooks
 
-package vault
+package setup
 
 import (
 	"log/slog"
@@ -13,7 +13,8 @@ import (
 
 func (Testing) validate() error { return nil }
 
-func (t Testing) wrapClock(clock retention.Clock, logger *slog.Logger) retention.Clock {
+// WrapClock adds the offsets of ClockFile, if it is set, to clock.
+func (t Testing) WrapClock(clock retention.Clock, logger *slog.Logger) retention.Clock {
 	if t.ClockFile == "" {
 		return clock
 	}

@@ -1,4 +1,4 @@
-package vault
+package setup
 
 // Testing must be empty unless the binary has the build tag testhooks.
 type Testing struct {

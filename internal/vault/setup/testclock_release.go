@@ -1,6 +1,6 @@
 //go:build !testhooks
 
-package vault
+package setup
 
 import (
 	"errors"
@@ -16,4 +16,5 @@ func (t Testing) validate() error {
 	return nil
 }
 
-func (Testing) wrapClock(clock retention.Clock, _ *slog.Logger) retention.Clock { return clock }
+// WrapClock returns clock, because a release build has no test clock.
+func (Testing) WrapClock(clock retention.Clock, _ *slog.Logger) retention.Clock { return clock }

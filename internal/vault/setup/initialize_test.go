@@ -1,4 +1,4 @@
-package vault_test
+package setup_test
 
 import (
 	"io/fs"
@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/vault"
+	"github.com/tessaly/registry/internal/vault/setup"
 )
 
 func TestInitializeKeepsACAWhoseKeyIsOffline(t *testing.T) {
-	directory := vault.Directory(t.TempDir())
+	directory := setup.Directory(t.TempDir())
 	require.NoError(t, os.WriteFile(directory.CAFile(), nil, 0o600))
-	require.ErrorIs(t, vault.Initialize(directory, vault.Deployment{}), fs.ErrExist)
+	require.ErrorIs(t, setup.Initialize(directory, setup.Deployment{}), fs.ErrExist)
 }

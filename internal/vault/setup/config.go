@@ -1,4 +1,5 @@
-package vault
+// Package setup holds what a vault node needs before it runs: its configuration, its files and its object store.
+package setup
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package vault
+package setup
 
 import (
 	"cmp"
@@ -12,9 +12,9 @@ import (
 // entryBytesPerIndexByte is the ratio of the standard load, from docs/sizing.md.
 const entryBytesPerIndexByte = 8
 
-// measureSpace returns the bytes of entries for which both the index and the objects have space, or nil if that is
+// MeasureSpace returns the bytes of entries for which both the index and the objects have space, or nil if that is
 // unknown. A bucket is unlimited.
-func (c *Config) measureSpace() *nodepb.ArchiveSpace {
+func (c *Config) MeasureSpace() *nodepb.ArchiveSpace {
 	data, err := vfs.Default.GetDiskUsage(c.DataDirectory)
 	if err != nil {
 		return nil
