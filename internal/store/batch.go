@@ -83,6 +83,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago, or the store's deny list has it")
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
+				environment.UpgradeError = topology.RequireUpgraded(s.options.Topology.Get())
 				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil &&
 					topology.ComputeFormatLevel(s.options.Topology.Get()) >= logentry.IssuanceHoldFormatLevel
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)

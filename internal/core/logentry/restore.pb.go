@@ -326,8 +326,10 @@ type FencedWriteRow struct {
 	HasDisable bool `protobuf:"varint,7,opt,name=has_disable,json=hasDisable,proto3" json:"has_disable,omitempty"`
 	// An operator enabled the account, and no later write disabled it.
 	EnabledByOperator bool `protobuf:"varint,8,opt,name=enabled_by_operator,json=enabledByOperator,proto3" json:"enabled_by_operator,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The application scopes that the writes only carried over from the live account, because none of their principals could grant them.
+	UngrantedScopes []string `protobuf:"bytes,9,rep,name=ungranted_scopes,json=ungrantedScopes,proto3" json:"ungranted_scopes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FencedWriteRow) Reset() {
@@ -414,6 +416,13 @@ func (x *FencedWriteRow) GetEnabledByOperator() bool {
 		return x.EnabledByOperator
 	}
 	return false
+}
+
+func (x *FencedWriteRow) GetUngrantedScopes() []string {
+	if x != nil {
+		return x.UngrantedScopes
+	}
+	return nil
 }
 
 // FencedIssuanceRow records the tokens that one UID received after a fence, for the report of a job that
@@ -503,7 +512,7 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12-\n" +
-	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\xb4\x02\n" +
+	"\x12blocked_principals\x18\x05 \x03(\tR\x11blockedPrincipals\"\xdf\x02\n" +
 	"\x0eFencedWriteRow\x12!\n" +
 	"\fprevious_uid\x18\x01 \x01(\x06R\vpreviousUid\x12\x16\n" +
 	"\x06scopes\x18\x02 \x01(\bR\x06scopes\x12\x1a\n" +
@@ -513,7 +522,8 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\x14disabled_by_operator\x18\x06 \x01(\bR\x12disabledByOperator\x12\x1f\n" +
 	"\vhas_disable\x18\a \x01(\bR\n" +
 	"hasDisable\x12.\n" +
-	"\x13enabled_by_operator\x18\b \x01(\bR\x11enabledByOperator\"Q\n" +
+	"\x13enabled_by_operator\x18\b \x01(\bR\x11enabledByOperator\x12)\n" +
+	"\x10ungranted_scopes\x18\t \x03(\tR\x0fungrantedScopes\"Q\n" +
 	"\x11FencedIssuanceRow\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\x04R\n" +
 	"tokenCount\x12\x1b\n" +

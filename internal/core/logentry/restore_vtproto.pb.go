@@ -339,6 +339,15 @@ func (m *FencedWriteRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UngrantedScopes) > 0 {
+		for iNdEx := len(m.UngrantedScopes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UngrantedScopes[iNdEx])
+			copy(dAtA[i:], m.UngrantedScopes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UngrantedScopes[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.EnabledByOperator {
 		i--
 		if m.EnabledByOperator {
@@ -618,6 +627,12 @@ func (m *FencedWriteRow) SizeVT() (n int) {
 	}
 	if m.EnabledByOperator {
 		n += 2
+	}
+	if len(m.UngrantedScopes) > 0 {
+		for _, s := range m.UngrantedScopes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1579,6 +1594,38 @@ func (m *FencedWriteRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EnabledByOperator = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UngrantedScopes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UngrantedScopes = append(m.UngrantedScopes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2655,6 +2702,42 @@ func (m *FencedWriteRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EnabledByOperator = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UngrantedScopes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UngrantedScopes = append(m.UngrantedScopes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type Environment struct {
 	Quota  Quota
 	// HoldsIssuances makes a prefix revocation start a hold, which only EndIssuanceHold ends early.
 	HoldsIssuances bool
+	// UpgradeError is the result of topology.RequireUpgraded for a write request: nil once every member is upgraded.
+	UpgradeError error
 	// WildcardSearch is the result of NewWildcardSearch for a request with lost revocations.
 	WildcardSearch *WildcardSearch
 }
