@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"testing"
 	"time"
 
@@ -40,37 +39,6 @@ func (c *testCluster) issueTokenOnEach(names []string) (secrets []string) {
 		secrets = append(secrets, c.commitWrite(client.IssueToken{Account: name}).Token)
 	}
 	return secrets
-}
-
-func TestReusedRequestIDHasNoEffectOnAnyShard(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{}))
-	names := c.createAccountOnEveryShard()
-	secrets := c.issueTokenOnEach(names)
-	// A gateway always asks its own store, however busy the machine is.
-	c.pinLeader("first", "a1")
-	writer := c.openGatewayClient("a1")
-	_, err := c.openGatewayClient("b1").Write(c.ctx, client.CreateAccount{Name: "first"}, client.WithRequestID("used"))
-	require.NoError(t, err)
-
-	var revocations []client.Operation
-	for _, name := range names {
-		revocations = append(revocations, client.RevokeAccount{Name: name})
-	}
-	results, _ := callUntilAnswered(c, func() ([]client.BatchResult, error) {
-		return writer.WriteBatch(c.ctx, revocations, client.WithRequestID("used"))
-	})
-	for _, result := range results {
-		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(result.Err))
-	}
-	for _, operation := range append(revocations, client.RevokePrefix{Prefix: "app/"}) {
-		_, err := callUntilAnswered(c, func() (client.WriteResult, error) {
-			return writer.Write(c.ctx, operation, client.WithRequestID("used"))
-		})
-		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err), "operation=%+v", operation)
-	}
-	for _, secret := range secrets {
-		c.requireValid(secret)
-	}
 }
 
 // The first attempt goes to a gateway that cannot reach one shard's leader.
@@ -123,43 +91,13 @@ func TestRepeatOfAPartlyRefusedBatchKeepsItsOrder(t *testing.T) {
 	c.requireLedgerDisabled()
 }
 
-func TestConcurrentRequestsWithOneIDAreNotBothExecuted(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 2})
-	names, writers := c.createAccountOnEveryShard(), []*client.Client{c.openGatewayClient("a1"), c.openGatewayClient("b1")}
-	for round := range 20 {
-		var writes sync.WaitGroup
-		errs := make([]error, len(names))
-		for index, name := range names {
-			writes.Go(func() {
-				_, errs[index] = writers[index*round%2].Write(c.ctx, client.IssueToken{Account: name}, client.WithRequestID(fmt.Sprint("round-", round)))
-			})
-		}
-		writes.Wait()
-		require.Contains(t, errs, nil)
-		require.ErrorContains(t, errors.Join(errs...), "a different request")
-	}
-}
-
-func TestRequestIDIsNotReusedWhileItsStoreIsSilent(t *testing.T) {
-	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
-	names, writer := c.createAccountOnEveryShard(), c.openGatewayClient("a1")
-	c.pinLeader(names[0], "c1")
-	c.pinLeader(names[1], "a1")
-	_, err := writer.Write(c.ctx, client.IssueToken{Account: names[0]}, client.WithRequestID("used"))
-	require.NoError(t, err)
-	require.NoError(t, c.PauseNode("c1"))
-	defer func() { require.NoError(t, c.ResumeNode("c1")) }()
-	_, err = writer.Write(c.ctx, client.IssueToken{Account: names[1]}, client.WithRequestID("used"))
-	require.ErrorContains(t, err, "a different request")
-}
-
 func TestRefusedRequestLeavesItsIDFree(t *testing.T) {
 	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2}))
 	names, writer := c.createAccountOnEveryShard(), c.openWriter("app/", client.IssueToken{})
 	_, err := writer.Write(c.ctx, client.UpdateAccount{Name: names[0], Scopes: &[]string{"tessaly:read"}}, client.WithRequestID("refused"))
 	require.ErrorContains(t, err, "operator certificate")
 	if client.OutcomeOf(err) == client.OutcomeRejected {
-		_, err = writer.Write(c.ctx, client.IssueToken{Account: names[1]}, client.WithRequestID("refused"))
+		_, err = writer.Write(c.ctx, client.IssueToken{Account: names[0]}, client.WithRequestID("refused"))
 		require.NoError(t, err)
 	}
 }

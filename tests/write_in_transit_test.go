@@ -15,10 +15,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/pki"
 )
 
@@ -33,23 +31,6 @@ func TestGeneratedRequestIDIsNotReusedWhileItsRequestIsInTransit(t *testing.T) {
 	require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err))
 	_, err = callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.DeleteAccount(c.ctx, delayed) })
 	require.NoError(t, err)
-}
-
-// The client of the third release adds no marker.
-func TestRequestIDOfAnEarlierClientIsNotReusedWhileItsRequestIsInTransit(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 2})
-	names, service := c.createAccountOnEveryShard(), tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
-	delayed := &tessalyv1.DeleteAccountRequest{Name: names[0]}
-	delayed.RequestId = requestid.Generate(&tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: delayed}})
-	executedCount := 0
-	for _, request := range []*tessalyv1.DeleteAccountRequest{{Name: names[1], RequestId: delayed.GetRequestId()}, delayed} {
-		if _, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.DeleteAccount(c.ctx, request) }); err == nil {
-			executedCount++
-		} else {
-			require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err))
-		}
-	}
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, executedCount) })
 }
 
 func TestNoWriteCommitsAfterItsAdminTokenHasExpired(t *testing.T) {

@@ -44,7 +44,6 @@ type session struct {
 	fanOutInterval atomic.Int64
 	frames         fanout.Limiter
 	writes         *callstream.Client[*nodepb.WriteReply]
-	lookups        lookupQueue
 
 	probes *probeStream
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,24 +73,22 @@ type writeCall struct {
 	fingerprint uint64
 	prepared    []registry.Prepared
 	parts       []*writePart
-	// unresolvedFingerprint is that of nodepb.RequestLookup.
-	unresolvedFingerprint uint64
 	// isCharged is set once the revocations have been charged, except for unpaid.
 	isCharged bool
 	unpaid    revocationCharge
-	// needsLookup is set if the request ID may be in use on a shard that the request does not reach.
-	needsLookup bool
-	// hasSuppliedID is false if the gateway generated the request ID.
-	hasSuppliedID bool
+	// hasSuppliedID is false if the gateway generated the request ID, and hasChosenID also if the Go client did, for this request.
+	hasSuppliedID, hasChosenID bool
+	// resolutionErr is set if matchEarlierResolution may have missed an earlier attempt.
+	resolutionErr error
 	// filledRotations has the rotations whose caller named no lifetime, and so expects a secret.
 	filledRotations map[*tessalyv1.RotateTokenRequest]bool
-	idReservation   requestIDReservation
 	secrets         []*secretRevocation
 }
 
 var writeSteps = [...]func(*writeCall) error{
 	(*writeCall).classifyRequest, (*writeCall).admitRequest, (*writeCall).resolveReferences, (*writeCall).prepareParts,
-	(*writeCall).checkLifetimes, (*writeCall).checkRequestID, (*writeCall).chargeRevocations, (*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokensOfTombstones,
+	(*writeCall).checkLifetimes, (*writeCall).checkPrefixRequestID, (*writeCall).chargeRevocations,
+	(*writeCall).checkRotatedSecrets, (*writeCall).revokeNativeTokensOfTombstones,
 }
 
 func (c *writeCall) run() {
@@ -145,9 +142,7 @@ func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
 	if c.reserved != nil {
 		c.reserved.release()
 	}
-	if !mayHaveRequestRow(results) {
-		c.idReservation.release()
-	}
+	c.withholdReuseRejections(results)
 	c.done(results, c.reportSecrets(results, err))
 }
 
@@ -165,11 +160,10 @@ func (c *writeCall) classifyRequest() (err error) {
 	if c.requestID == "" {
 		c.requestID = requestid.Generate()
 	} else {
-		c.hasSuppliedID, c.needsLookup = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
-		if !c.needsLookup {
+		c.hasSuppliedID, c.hasChosenID = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
+		if !c.hasChosenID {
 			c.tokenGenerationTime = requestid.GetTime(c.requestID)
 		} else if requestid.IsGeneratedForOthers(c.requestID, c.operations...) {
-			// A look-up would miss the request that has the ID while that is in transit.
 			return registry.NewRequestIDReusedError(c.requestID)
 		}
 	}
@@ -194,9 +188,7 @@ func (c *writeCall) resolveReferences() error {
 	if !c.mayWait && len(revocations)+len(rotations) > 0 {
 		return errMustWait
 	}
-	if c.secrets = revocations; len(revocations) > 0 {
-		c.unresolvedFingerprint = registry.ComputeFingerprint(c.operations)
-	}
+	c.secrets = revocations
 	unresolved, err := g.resolveSecrets(c.ctx, revocations)
 	if err == nil {
 		err = c.checkNativeTokenOrder()
@@ -215,10 +207,6 @@ func (c *writeCall) resolveReferences() error {
 			return err
 		}
 	}
-	// With a refused tombstone, a shard may store a fingerprint that a later attempt does not have.
-	if slices.ContainsFunc(revocations, func(revocation *secretRevocation) bool { return !revocation.hasAlias() && !revocation.hasTombstone }) {
-		c.unresolvedFingerprint = 0
-	}
 	c.fingerprint, c.unresolvedSecrets = registry.ComputeFingerprint(c.operations), encodeUnresolvedSecrets(revocations)
 	return c.fillRotationLifetimes(rotations)
 }
@@ -234,10 +222,11 @@ func (c *writeCall) validateCopies() error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.split(copies, prepared); err != nil {
+	parts, err := c.split(copies, prepared)
+	if err != nil {
 		return err
 	}
-	return c.checkLifetimesOf(copies)
+	return c.checkLifetimesOf(copies, parts)
 }
 
 func (c *writeCall) prepareParts() (err error) {
@@ -408,21 +397,13 @@ func addOperationIndex(err error, index, operationCount int) error {
 	return apierror.New(apierror.ReasonOf(err), "operations[%d]: %v", index, err)
 }
 
-func (c *writeCall) checkLifetimes() error { return c.checkLifetimesOf(c.operations) }
+func (c *writeCall) checkLifetimes() error { return c.checkLifetimesOf(c.operations, c.parts) }
 
-// checkLifetimesOf leaves the prepared operations of a repeat to the shards, because the limit may have been lowered since they committed.
-func (c *writeCall) checkLifetimesOf(operations []*tessalyv1.Operation) error {
+func (c *writeCall) checkLifetimesOf(operations []*tessalyv1.Operation, parts []*writePart) error {
 	now, maxLifetime := c.gateway.readWriteTime(), c.gateway.options.Topology.GetMaxTokenLifetime()
 	for index, operation := range operations {
-		switch err := registry.CheckNewLifetime(operation, now, maxLifetime); {
-		case err == nil:
-		case !c.mayWait:
-			return errMustWait
-		// Every row of this request differs from the complement of its fingerprint.
-		case c.hasSuppliedID && c.findOtherFingerprint(^c.fingerprint):
-			return nil
-		default:
-			return addOperationIndex(err, index, len(operations))
+		if err := registry.CheckNewLifetime(operation, now, maxLifetime); err != nil {
+			return c.rejectUnlessRepeat(addOperationIndex(err, index, len(operations)), parts)
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func (c *writeCall) fillRotationLifetimes(rotations []*tessalyv1.RotateTokenRequ
 		return nil
 	}
 	// The reads have the priority of revocations, so the rate limit must bound them. A request that is rejected as a whole is not charged.
-	for _, step := range [...]func() error{c.validateCopies, c.checkRequestID, c.chargeRevocations} {
+	for _, step := range [...]func() error{c.validateCopies, c.chargeRevocations} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -5,12 +5,17 @@ import (
 	"context"
 	"math/big"
 	"slices"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 )
+
+// resolutionLookupTimeout bounds how long a shard without a leader delays the operations of a batch on other shards.
+const resolutionLookupTimeout = time.Second
 
 // secretRevocation is a revocation that names a secret.
 type secretRevocation struct {
@@ -61,22 +66,59 @@ func (c *writeCall) matchEarlierResolution() {
 	if len(c.operations) == 1 || !c.hasSuppliedID || c.principal.GetOperator() {
 		return
 	}
-	earlier := c.lookUpRequestID(c.buildLookup(registry.ComputeFingerprint(c.operations)))
+	shards := c.gateway.listShardsOfSlots(append(listTargetSlots(c.operations), listDigestSlots(c.secrets)...))
+	earlier := c.lookUpResolution(shards)
 	if !earlier.isReused {
 		return
 	}
 	resolvedIDs, unresolved := make([]string, len(c.secrets)), new(big.Int).SetBytes(earlier.unresolvedSecrets)
 	for position, revocation := range c.secrets {
-		// A row of an earlier release lists none.
-		if resolvedIDs[position] = revocation.request.GetTokenId(); unresolved.Sign() == 0 || unresolved.Bit(revocation.index) == 1 {
+		if resolvedIDs[position] = revocation.request.GetTokenId(); unresolved.Bit(revocation.index) == 1 {
 			revocation.request.TokenId = revocation.digestID.String()
 		}
 	}
-	if c.findOtherFingerprint(registry.ComputeFingerprint(c.operations)) {
+	if !c.lookUpResolution(shards).isRepeat {
 		for position, revocation := range c.secrets {
 			revocation.request.TokenId = resolvedIDs[position]
 		}
 	}
+}
+
+// lookUpResolution looks for the operations in their current form, on those of shards that answer in time.
+func (c *writeCall) lookUpResolution(shards []*shard) lookupResult {
+	ctx, cancel := context.WithTimeout(c.ctx, resolutionLookupTimeout)
+	defer cancel()
+	found, err := c.lookUpRequestID(ctx, shards, registry.ComputeFingerprint(c.operations))
+	c.resolutionErr = cmp.Or(c.resolutionErr, err)
+	return found
+}
+
+// withholdReuseRejections makes REQUEST_ID_REUSED an unknown outcome if the other request may be this one with another resolution.
+func (c *writeCall) withholdReuseRejections(results []*tessalyv1.WriteResult) {
+	for index, result := range results {
+		if c.resolutionErr != nil && result.GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
+			results[index] = &tessalyv1.WriteResult{Error: apierror.ToProto(c.resolutionErr)}
+		}
+	}
+}
+
+func listTargetSlots(operations []*tessalyv1.Operation) (slots []token.Slot) {
+	for _, operation := range operations {
+		name, tokenID := requestid.GetTarget(operation)
+		if id, err := token.ParseID(tokenID); err == nil {
+			slots = append(slots, id.Slot())
+		} else {
+			slots = append(slots, token.SlotOf(name))
+		}
+	}
+	return slots
+}
+
+func listDigestSlots(revocations []*secretRevocation) (slots []token.Slot) {
+	for _, revocation := range revocations {
+		slots = append(slots, revocation.digestID.Slot())
+	}
+	return slots
 }
 
 // encodeUnresolvedSecrets returns nodepb.WriteRequest.unresolved_secrets.
@@ -97,7 +139,7 @@ func (c *writeCall) validateBeforeTombstones(unresolved []*secretRevocation) err
 	if err := c.validateCopies(); err != nil {
 		return err
 	}
-	if rejection := c.checkRequestID(); rejection != nil {
+	if rejection := c.requireUnusedRequestID(c.gateway.listShardsOfSlots(listDigestSlots(unresolved))); rejection != nil {
 		// A concurrent attempt of this request has another fingerprint if it has seen a new alias.
 		if remaining, err := c.gateway.resolveSecrets(c.ctx, unresolved); err != nil || len(remaining) < len(unresolved) {
 			return errNotFresh

@@ -977,11 +977,9 @@ func (x *ReadResponse) GetTruncated() bool {
 }
 
 type FindRequestIDRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Shards  []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Lookups []*RequestLookup       `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	// Reservations that this store has granted to attempts which had no effect. They end before the look-ups.
-	Releases      []*RequestLookup `protobuf:"bytes,3,rep,name=releases,proto3" json:"releases,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Lookups       []*RequestLookup       `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,25 +1028,14 @@ func (x *FindRequestIDRequest) GetLookups() []*RequestLookup {
 	return nil
 }
 
-func (x *FindRequestIDRequest) GetReleases() []*RequestLookup {
-	if x != nil {
-		return x.Releases
-	}
-	return nil
-}
-
 // RequestLookup has the fields of a WriteRequest that identify it.
 type RequestLookup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PrincipalName string                 `protobuf:"bytes,1,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
 	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// Reserves the request ID for this fingerprint, in the store's memory.
-	Reserve bool `protobuf:"varint,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	// The fingerprint from before the request's secrets were resolved, or zero. Attempts with the same one share a reservation.
-	UnresolvedFingerprint uint64 `protobuf:"fixed64,5,opt,name=unresolved_fingerprint,json=unresolvedFingerprint,proto3" json:"unresolved_fingerprint,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestLookup) Reset() {
@@ -1102,28 +1089,12 @@ func (x *RequestLookup) GetFingerprint() uint64 {
 	return 0
 }
 
-func (x *RequestLookup) GetReserve() bool {
-	if x != nil {
-		return x.Reserve
-	}
-	return false
-}
-
-func (x *RequestLookup) GetUnresolvedFingerprint() uint64 {
-	if x != nil {
-		return x.UnresolvedFingerprint
-	}
-	return 0
-}
-
 type FindRequestIDResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// reused[i] is set if one of the shards has the request ID of lookups[i] with another fingerprint.
 	Reused []bool `protobuf:"varint,1,rep,packed,name=reused,proto3" json:"reused,omitempty"`
-	// Otherwise the answer may omit the latest writes.
+	// Otherwise the answer omits some shards.
 	LeadsAllShards bool `protobuf:"varint,2,opt,name=leads_all_shards,json=leadsAllShards,proto3" json:"leads_all_shards,omitempty"`
-	// contended[i] is set if another fingerprint holds the reservation that lookups[i] asked for.
-	Contended []bool `protobuf:"varint,3,rep,packed,name=contended,proto3" json:"contended,omitempty"`
 	// The unresolved_secrets of the rows that set reused, by the index of the look-up.
 	UnresolvedSecrets map[uint32][]byte `protobuf:"bytes,4,rep,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
@@ -1172,13 +1143,6 @@ func (x *FindRequestIDResponse) GetLeadsAllShards() bool {
 		return x.LeadsAllShards
 	}
 	return false
-}
-
-func (x *FindRequestIDResponse) GetContended() []bool {
-	if x != nil {
-		return x.Contended
-	}
-	return nil
 }
 
 func (x *FindRequestIDResponse) GetUnresolvedSecrets() map[uint32][]byte {
@@ -3077,26 +3041,22 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
 	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"\xa4\x01\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"n\n" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
-	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookups\x12:\n" +
-	"\breleases\x18\x03 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\breleases\"\xc8\x01\n" +
+	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookupsJ\x04\b\x03\x10\x04\"\x83\x01\n" +
 	"\rRequestLookup\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\bR\areserve\x125\n" +
-	"\x16unresolved_fingerprint\x18\x05 \x01(\x06R\x15unresolvedFingerprint\"\xab\x02\n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprintJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x93\x02\n" +
 	"\x15FindRequestIDResponse\x12\x16\n" +
 	"\x06reused\x18\x01 \x03(\bR\x06reused\x12(\n" +
-	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\x12\x1c\n" +
-	"\tcontended\x18\x03 \x03(\bR\tcontended\x12l\n" +
+	"\x10leads_all_shards\x18\x02 \x01(\bR\x0eleadsAllShards\x12l\n" +
 	"\x12unresolved_secrets\x18\x04 \x03(\v2=.tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntryR\x11unresolvedSecrets\x1aD\n" +
 	"\x16UnresolvedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb2\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x03\x10\x04\"\xb2\x03\n" +
 	"\x19CompleteRevocationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\baccounts\x18\x02 \x03(\tR\baccounts\x12\x16\n" +
@@ -3362,62 +3322,61 @@ var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	53, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
 	54, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	13, // 15: tessaly.node.v1.FindRequestIDRequest.releases:type_name -> tessaly.node.v1.RequestLookup
-	41, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	42, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	0,  // 18: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	52, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	43, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	44, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	45, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	46, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	47, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	48, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	55, // 26: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	56, // 27: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	57, // 28: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	34, // 29: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	31, // 30: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	32, // 31: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	33, // 32: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	27, // 33: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	30, // 34: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	49, // 35: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	36, // 36: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	37, // 37: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	40, // 38: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	39, // 39: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	58, // 40: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	20, // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	20, // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 43: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 44: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 45: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 46: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 47: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 48: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	17, // 49: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	19, // 50: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	22, // 51: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	24, // 52: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	26, // 53: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	28, // 54: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 55: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 56: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 57: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 58: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 59: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	18, // 60: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	21, // 61: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	23, // 62: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	25, // 63: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	35, // 64: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	29, // 65: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	41, // 15: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	42, // 16: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	0,  // 17: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	52, // 18: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	43, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	44, // 20: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	45, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	46, // 22: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	47, // 23: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	48, // 24: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	55, // 25: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	56, // 26: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	57, // 27: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	34, // 28: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	31, // 29: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	32, // 30: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	33, // 31: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	27, // 32: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	30, // 33: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	49, // 34: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	36, // 35: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	37, // 36: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	40, // 37: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	39, // 38: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	58, // 39: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	20, // 40: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	20, // 41: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 42: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 43: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 44: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	8,  // 45: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	12, // 46: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	15, // 47: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	17, // 48: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	19, // 49: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	22, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	24, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	26, // 52: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	28, // 53: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 54: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	6,  // 55: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	11, // 56: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	14, // 57: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	16, // 58: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	18, // 59: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	21, // 60: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	23, // 61: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	25, // 62: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	35, // 63: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	29, // 64: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	54, // [54:65] is the sub-list for method output_type
+	43, // [43:54] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }

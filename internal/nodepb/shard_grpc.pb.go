@@ -50,7 +50,7 @@ type ShardServiceClient interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
-	// FindRequestID reports whether another request has used or reserved a request ID. It writes no row, and waits for no other store.
+	// FindRequestID reports whether another request has used a request ID on the shards that this store leads. It waits for no other store.
 	FindRequestID(ctx context.Context, in *FindRequestIDRequest, opts ...grpc.CallOption) (*FindRequestIDResponse, error)
 	// CompleteRevocation tells a shard's leader of a committed write that withdraws access beyond its own shard. It returns
 	// once every write that the leader has evaluated before is released.
@@ -225,7 +225,7 @@ type ShardServiceServer interface {
 	// Read reads the applied state of any replica. The result may be unreleased: the gateway waits for
 	// the release of ReadResponse.sequence before it reveals anything.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// FindRequestID reports whether another request has used or reserved a request ID. It writes no row, and waits for no other store.
+	// FindRequestID reports whether another request has used a request ID on the shards that this store leads. It waits for no other store.
 	FindRequestID(context.Context, *FindRequestIDRequest) (*FindRequestIDResponse, error)
 	// CompleteRevocation tells a shard's leader of a committed write that withdraws access beyond its own shard. It returns
 	// once every write that the leader has evaluated before is released.

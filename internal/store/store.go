@@ -66,7 +66,6 @@ type Store struct {
 	debts               rateDebts
 	principals          principalTable
 	authorizationFences authorizationFences
-	requestIDs          requestIDReservations
 	ledShardCount       atomic.Int32
 	// completedMergeCount is the result of GetCompletedMergeCount.
 	completedMergeCount atomic.Uint64

@@ -49,15 +49,3 @@ func TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, hasPassed) })
 }
-
-// The first gateway reserves the ID before and after its tombstone is refused, and crashes. The secret is then imported.
-func TestRevocationWhoseTombstoneWasRefusedIsRepeatedAfterAGatewayCrash(t *testing.T) {
-	var reservations requestIDReservations
-	isContended := func(fingerprint, unresolvedFingerprint uint64) bool {
-		lookup := &nodepb.RequestLookup{RequestId: "request", Reserve: true, Fingerprint: fingerprint, UnresolvedFingerprint: unresolvedFingerprint}
-		return reservations.updateReservations(0, &nodepb.FindRequestIDRequest{Lookups: []*nodepb.RequestLookup{lookup}})[0]
-	}
-	require.False(t, isContended(2, 1))
-	require.False(t, isContended(2, 0))
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isContended(3, 1)) })
-}

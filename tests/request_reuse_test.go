@@ -1,0 +1,92 @@
+package tests
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/devcluster"
+)
+
+// writeWithRequestID repeats the write until its outcome is known.
+func (c *testCluster) writeWithRequestID(writer *client.Client, requestID string, operation client.Operation) (client.WriteResult, error) {
+	return callUntilAnswered(c, func() (client.WriteResult, error) {
+		return writer.Write(c.ctx, operation, client.WithRequestID(requestID))
+	})
+}
+
+// The stores restart after the first use, so that only their rows know the ID.
+func TestReusedRequestIDIsRefusedOrTakesEffect(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names := c.createAccountOnEveryShard()
+	secrets, update := c.issueTokenOnEach(names), client.UpdateAccount{Name: names[0], Document: new([]byte("first"))}
+	first, err := c.writeWithRequestID(c.operator, "used", update)
+	require.NoError(t, err)
+	require.NoError(t, c.KillNodes("a1", "b1", "c1"))
+	c.startNodes("a1", "b1", "c1")
+
+	for _, operation := range []client.Operation{client.RevokePrefix{Prefix: "app/"}, client.RevokeAccountTokens{Account: names[0]}} {
+		_, err := c.writeWithRequestID(c.operator, "used", operation)
+		require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err), "operation=%+v", operation)
+	}
+	c.requireValid(secrets[0])
+	c.requireValid(secrets[1])
+
+	_, err = c.writeWithRequestID(c.operator, "used", client.RevokeAccountTokens{Account: names[1]})
+	require.NoError(t, err)
+	c.requireInvalid(secrets[1], client.InvalidRevoked)
+	repeated, err := c.writeWithRequestID(c.operator, "used", update)
+	require.NoError(t, err)
+	require.Equal(t, first, repeated)
+}
+
+func TestConcurrentWritesToAnAccountWithOneIDAreNotBothExecuted(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	writers := []*client.Client{c.openGatewayClient("a1"), c.openGatewayClient("b1")}
+	for round := range 20 {
+		var writes sync.WaitGroup
+		reasons := make([]client.ErrorReason, len(writers))
+		for index, writer := range writers {
+			writes.Go(func() {
+				update := client.UpdateAccount{Name: ledgerAccount, Document: new(fmt.Append(nil, index))}
+				_, err := c.writeWithRequestID(writer, fmt.Sprint("round-", round), update)
+				reasons[index] = client.ReasonOf(err)
+			})
+		}
+		writes.Wait()
+		require.ElementsMatch(t, []client.ErrorReason{client.ReasonOf(nil), client.ReasonRequestIDReused}, reasons)
+	}
+}
+
+func TestBatchThatIsRepeatedInPartAppliesNothingTwice(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names := c.createAccountOnEveryShard()
+	batch := []client.Operation{client.RevokeAccountTokens{Account: names[0]}, client.RevokeAccountTokens{Account: names[1]}}
+	_, err := c.operator.WriteBatch(c.ctx, batch, client.WithRequestID("batch"))
+	require.NoError(t, err)
+	secrets := c.issueTokenOnEach(names)
+
+	_, err = c.writeWithRequestID(c.operator, "batch", batch[1])
+	require.Equal(t, client.ReasonRequestIDReused, client.ReasonOf(err))
+	c.requireValid(secrets[1])
+}
+
+// Only a repeat is exempt from the limit. The row that the batch finds on its first shard is that of another request.
+func TestReusedRequestIDDoesNotLiftTheLimitOnLifetimes(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 2})
+	names := c.createAccountOnEveryShard()
+	_, id := client.GenerateToken(names[1], time.Now().Add(2000*day))
+	batch := []client.Operation{client.RevokeAccountTokens{Account: names[0]}, client.IssueToken{Account: names[1], TokenID: id}}
+	_, err := c.writeWithRequestID(c.operator, "used", batch[0])
+	require.NoError(t, err)
+
+	results, _ := callUntilAnswered(c, func() ([]client.BatchResult, error) {
+		return c.operator.WriteBatch(c.ctx, batch, client.WithRequestID("used"))
+	})
+	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(results[1].Err))
+}
