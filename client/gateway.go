@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -140,7 +141,7 @@ func (c *Client) buildDialOptions() []grpc.DialOption {
 			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial.Connect),
 		grpc.WithPerRPCCredentials(callMetadata{c}),
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport/codec"
@@ -95,7 +96,7 @@ func (c *Connection) openSocket(ctx context.Context) (*nonblocking.Socket, error
 	if err != nil {
 		return nil, err
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := dial.Connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/codec"
@@ -34,10 +35,10 @@ func Dial(credentials *pki.Credentials, name, address string) (*grpc.ClientConn,
 func DialWithConfig(credentials *pki.Credentials, tlsConfig *tls.Config, address string) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(alertReportingCredentials{credentials.TransportCredentials(tlsConfig)}),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial.Connect),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: connectTimeout,
+			MinConnectTimeout: dial.ExtendTimeout(address, connectTimeout),
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectTimeout}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)))

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
@@ -98,7 +99,7 @@ func Open(ctx context.Context, options Options) (*Stream, error) {
 func (s *Stream) connect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.ConnectTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", s.options.Address)
+	raw, err := dial.Connect(ctx, s.options.Address)
 	if err != nil {
 		return err
 	}

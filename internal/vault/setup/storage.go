@@ -9,15 +9,19 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 )
+
+const s3ConnectTimeout = 30 * time.Second
 
 // maxIdleS3Connections keeps the connections of a restore's parallel reads open.
 const maxIdleS3Connections = 256
@@ -101,6 +105,11 @@ func (s *S3Storage) createClient() (*minio.Client, error) {
 	}
 	// The default would send requests to the host in HTTPS_PROXY.
 	transport.Proxy, transport.MaxIdleConnsPerHost = nil, maxIdleS3Connections
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, s3ConnectTimeout)
+		defer cancel()
+		return dial.Connect(ctx, address)
+	}
 	if s.CAFile != "" && isSecure {
 		if transport.TLSClientConfig.RootCAs, err = pki.LoadCertificatePool(s.CAFile); err != nil {
 			return nil, fmt.Errorf("ca_file=%s: %w", s.CAFile, err)
