@@ -9,6 +9,8 @@ import (
 	"net"
 	"strings"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/dial"
 )
 
 // The values that zero fields of Options select.
@@ -78,7 +80,7 @@ func (o Options) resolve() (Options, error) {
 		return o, errors.New("option Endpoints is empty, expected at least one gateway")
 	}
 	for _, endpoint := range o.Endpoints {
-		if _, port, err := net.SplitHostPort(endpoint.Address); err != nil || port == "" {
+		if host, port, err := net.SplitHostPort(endpoint.Address); err != nil || host != "" && !dial.IsValidHost(host) || !isValidPort(port) {
 			return o, fmt.Errorf("endpoint address=%q, expected host:port", endpoint.Address)
 		}
 	}
@@ -107,4 +109,10 @@ func applyDefault[T int | time.Duration](name string, value *T, defaultValue T) 
 	}
 	*value = cmp.Or(*value, defaultValue)
 	return nil
+}
+
+// isValidPort accepts a number or a service name, as net.Dial does.
+func isValidPort(port string) bool {
+	number, err := net.LookupPort("tcp", port)
+	return err == nil && number != 0
 }

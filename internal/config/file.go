@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -34,11 +35,11 @@ func Load(path string, document Document) error {
 	}
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document); err != nil {
-		return describeDecodeError(path, err)
+		return describeDecodeError(path, data, err)
 	}
 	var table map[string]any
 	if err := toml.Unmarshal(data, &table); err != nil {
-		return describeDecodeError(path, err)
+		return describeDecodeError(path, data, err)
 	}
 	if err := refuseRepeatedKeys(table); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -87,7 +88,7 @@ func refuseRepeatedKeys(value any) (err error) {
 	return err
 }
 
-func describeDecodeError(path string, err error) error {
+func describeDecodeError(path string, data []byte, err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var errs []error
 		for _, missing := range unknown.Errors {
@@ -97,13 +98,32 @@ func describeDecodeError(path string, err error) error {
 		return errors.Join(errs...)
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
+		line, column := malformed.Position()
+		err = correctCharacterName(err, bytes.Split(data, []byte("\n")), line, column)
 		if key := strings.Join(malformed.Key(), "."); key != "" {
 			return fmt.Errorf("%s:%d: key %q: %w", path, line, key, err)
 		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+// correctCharacterName rewrites the decoder's message about the character at line and column, both from 1. For a
+// character of several bytes, the decoder names the first byte as if it were a code point.
+func correctCharacterName(err error, lines [][]byte, line, column int) error {
+	if line < 1 || line > len(lines) {
+		return err
+	}
+	rest := lines[line-1][min(max(column-1, 0), len(lines[line-1])):]
+	index := bytes.IndexFunc(rest, func(character rune) bool { return character >= utf8.RuneSelf })
+	if index < 0 {
+		return err
+	}
+	name := "a byte that is not UTF-8"
+	if character, size := utf8.DecodeRune(rest[index:]); size > 1 {
+		name = fmt.Sprintf("%#U", character)
+	}
+	return errors.New(strings.Replace(err.Error(), fmt.Sprintf("%#U", rest[index]), name, 1))
 }
 
 func resolvePaths(value reflect.Value, directory string) {

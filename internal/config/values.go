@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/dial"
 )
 
 // Duration is a time.Duration that is written as a string with a unit, such as "750ms" or "336h".
@@ -70,12 +72,15 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 
 // ValidateListenAddress checks a HOST:PORT to listen on. The host may be empty.
 func ValidateListenAddress(key, address string) error {
-	_, port, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	if err != nil {
 		return fmt.Errorf("%s=%q, expected HOST:PORT", key, address)
+	}
+	if host != "" && !dial.IsValidHost(host) {
+		return fmt.Errorf("%s=%q has host=%q, expected one DNS name or IP address", key, address, host)
 	}
 	return nil
 }
