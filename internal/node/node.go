@@ -116,6 +116,8 @@ func (n *node) loadCredentials() (err error) {
 	if err := n.credentials.VerifyOwnCertificate(); err != nil {
 		return fmt.Errorf("tls.certificate_file=%s: %w", n.config.TLS.CertificateFile, err)
 	}
+	advertised := n.config.AdvertisedAddresses()
+	n.credentials.KeepHosts(advertised.GRPCAddress, advertised.HTTPAddress)
 	return nil
 }
 

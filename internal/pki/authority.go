@@ -12,7 +12,7 @@ import (
 	"encoding/hex"
 	"encoding/pem"
 	"fmt"
-	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/atomicfile"
+	"github.com/tessaly/registry/internal/base/dial"
 )
 
 const (
@@ -52,7 +53,7 @@ type Request struct {
 	Identity Identity
 	// Hosts are the DNS names and IP addresses under which standard TLS clients reach a node.
 	Hosts []string
-	// Lifetime defaults to DefaultLifetime.
+	// Lifetime defaults to DefaultLifetime. A certificate expires with its CA at the latest.
 	Lifetime time.Duration
 }
 
@@ -121,17 +122,22 @@ func (a *Authority) Issue(request Request) (*KeyPair, error) {
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
-	if identity.Role == RoleNode || identity.Role == RoleVaultNode {
+	if identity.Role.isServer() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	} else if len(request.Hosts) > 0 {
 		return nil, fmt.Errorf("issue certificate: role=%q is not a server and cannot have hosts=%v", identity.Role, request.Hosts)
 	}
 	for _, host := range request.Hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
+		if ip, err := netip.ParseAddr(host); err == nil {
+			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
+		} else if dial.IsValidHost(strings.TrimPrefix(host, "*.")) {
+			template.DNSNames = append(template.DNSNames, strings.TrimSuffix(host, "."))
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			return nil, fmt.Errorf("issue certificate: host=%q, expected one DNS name or IP address, without a port", host)
 		}
+	}
+	if expiry := a.Certificate.NotAfter; !expiry.After(time.Now()) {
+		return nil, fmt.Errorf("issue certificate: the CA expired at %s", expiry.Format(time.RFC3339))
 	}
 	return createKeyPair(template, cmp.Or(request.Lifetime, DefaultLifetime), &a.KeyPair)
 }
@@ -147,6 +153,7 @@ func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *K
 	if issuer == nil {
 		issuer = &KeyPair{Certificate: template, key: key}
 	}
+	template.NotAfter = findEarliestExpiry([]*x509.Certificate{template, issuer.Certificate})
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Certificate, key.Public(), issuer.key)
 	if err != nil {
 		return nil, fmt.Errorf("sign certificate: %w", err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,9 +25,11 @@ var ErrNoCertificate = errors.New("no client certificate")
 // Credentials are one process's certificate, trusted CAs and deny list. The TLS configurations that
 // it returns follow every reload. It is safe for concurrent use.
 type Credentials struct {
-	files       Files
-	current     atomic.Pointer[trust]
-	reloadMutex sync.Mutex
+	files   Files
+	current atomic.Pointer[trust]
+	// reloadMutex also guards servedAddresses.
+	reloadMutex     sync.Mutex
+	servedAddresses []string
 	// reloadFailed reports whether the last Reload kept the previous files.
 	reloadFailed atomic.Bool
 	// connections is the set of open *trackedConnection values.
@@ -55,16 +58,18 @@ func (c *Credentials) VerifyOwnCertificate() error {
 }
 
 func (t *trust) verifyOwnCertificate() error {
-	var chain []*x509.Certificate
-	for _, encoded := range t.certificate.Certificate {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return fmt.Errorf("parse own certificate chain: %w", err)
-		}
-		chain = append(chain, certificate)
+	now := time.Now()
+	if _, err := t.identify(t.chain, now); err != nil || !t.identity.Role.isServer() {
+		return err
 	}
-	_, err := t.identify(chain, time.Now())
-	return err
+	// Nodes and the Go client verify a server by its identity, but standard TLS clients require these usages.
+	if usage := t.chain[0].KeyUsage; usage != 0 && usage&x509.KeyUsageDigitalSignature == 0 {
+		return errors.New("the certificate lacks the key usage digitalSignature, so TLS clients would reject it")
+	}
+	if _, err := t.buildChain(t.chain, t.identity.Role, x509.ExtKeyUsageServerAuth, now); err != nil {
+		return fmt.Errorf("the chain does not allow the extended key usage serverAuth, so TLS clients would reject it: %w", err)
+	}
+	return nil
 }
 
 // Reload reads the files and reports whether they changed. After an error the previous version of
@@ -111,7 +116,7 @@ func (c *Credentials) adoptContents(contents fileContents) (changed bool, err er
 		return false, fmt.Errorf("load TLS files: %w", err)
 	}
 	if previous != nil {
-		if err := checkReplacement(previous, next); err != nil {
+		if err := checkReplacement(previous, next, c.servedAddresses); err != nil {
 			return false, fmt.Errorf("load TLS files: certificate_file=%s: %w", c.files.CertificateFile, err)
 		}
 		next.version = previous.version + 1
@@ -121,15 +126,36 @@ func (c *Credentials) adoptContents(contents fileContents) (changed bool, err er
 }
 
 // checkReplacement keeps a running process from adopting a certificate, or a server from adopting CAs, that would disconnect it.
-func checkReplacement(previous, next *trust) error {
+func checkReplacement(previous, next *trust, servedAddresses []string) error {
 	before, after := previous.identity, next.identity
 	if before.ClusterID != after.ClusterID || before.Role != after.Role || before.Name != after.Name {
 		return fmt.Errorf("identity=%s cluster_id=%q, expected %s and %q", after, after.ClusterID, before, before.ClusterID)
 	}
-	isServer := after.Role == RoleNode || after.Role == RoleVaultNode
+	if err := checkHosts(previous, next, servedAddresses); err != nil {
+		return err
+	}
+	isServer := after.Role.isServer()
 	hasOtherAuthorities := previous.contents.liveCA != next.contents.liveCA || previous.contents.vaultCA != next.contents.vaultCA
 	if previous.contents.certificate != next.contents.certificate || isServer && hasOtherAuthorities && previous.verifyOwnCertificate() == nil {
 		return next.verifyOwnCertificate()
+	}
+	return nil
+}
+
+// KeepHosts makes a reload refuse a certificate that lacks the host of one of the HOST:PORT addresses, if the current
+// certificate has it.
+func (c *Credentials) KeepHosts(addresses ...string) {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	c.servedAddresses = addresses
+}
+
+func checkHosts(previous, next *trust, addresses []string) error {
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address) // No certificate has the empty host.
+		if previous.chain[0].VerifyHostname(host) == nil && next.chain[0].VerifyHostname(host) != nil {
+			return fmt.Errorf("the certificate lacks the advertised host=%s, so TLS clients would reject it; to change the address, restart", host)
+		}
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import "time"
 
 // Status describes the loaded files, for metrics.
 type Status struct {
-	// Expiries holds the expiry of the own certificate under "certificate", and the earliest expiry of
+	// Expiries holds the earliest expiry of the own certificate and its intermediates under "certificate", and that of
 	// each CA file under "live_ca" and "vault_ca".
 	Expiries map[string]time.Time
 	// ReloadFailed reports that the files on disk are not the ones in effect.
@@ -15,8 +15,8 @@ type Status struct {
 func (c *Credentials) Status() Status {
 	current := c.current.Load()
 	status := Status{Expiries: map[string]time.Time{}, ReloadFailed: c.reloadFailed.Load()}
-	if leaf := current.certificate.Leaf; leaf != nil {
-		status.Expiries["certificate"] = leaf.NotAfter
+	if len(current.chain) > 0 {
+		status.Expiries["certificate"] = findEarliestExpiry(current.chain)
 	}
 	for domain, authorities := range current.authorities {
 		if len(authorities) > 0 {

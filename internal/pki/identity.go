@@ -137,3 +137,5 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 func ReadUnverifiedIdentity(certificate *x509.Certificate) (Identity, error) {
 	return parseIdentity(certificate)
 }
+
+func (r Role) isServer() bool { return r == RoleNode || r == RoleVaultNode }

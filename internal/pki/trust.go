@@ -50,8 +50,9 @@ type trust struct {
 	contents fileContents
 	// version counts the earlier versions that the process has loaded.
 	version uint64
-	// certificate is empty, and identity zero, without a CertificateFile.
+	// certificate and its parsed chain are empty, and identity zero, without a CertificateFile.
 	certificate tls.Certificate
+	chain       []*x509.Certificate
 	identity    Identity
 	authorities map[Domain][]*x509.Certificate
 	denied      denyList
@@ -91,6 +92,9 @@ func parseTrust(files Files, contents fileContents) (*trust, error) {
 	}
 	if t.certificate, err = tls.X509KeyPair(normalizePEM(contents.certificate), normalizePEM(contents.key)); err != nil {
 		return nil, fmt.Errorf("parse certificate_file=%q and key_file=%q: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	if t.chain, err = x509.ParseCertificates(slices.Concat(t.certificate.Certificate...)); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", files.CertificateFile, err)
 	}
 	if t.identity, err = parseIdentity(t.certificate.Leaf); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", files.CertificateFile, err)
@@ -134,27 +138,35 @@ func (t *trust) verify(chain []*x509.Certificate, now time.Time) (verification, 
 	if err != nil {
 		return verification{}, err
 	}
-	domain := identity.Role.Domain()
-	verifiedChains, err := chain[0].Verify(x509.VerifyOptions{
-		Roots:         newPool(t.authorities[domain]),
-		Intermediates: newPool(chain[1:]),
-		CurrentTime:   now,
-		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
+	verifiedChain, err := t.buildChain(chain, identity.Role, x509.ExtKeyUsageClientAuth, now)
 	if err != nil {
-		return verification{}, fmt.Errorf("verify role=%q against the %s CA: %w", identity.Role, domain, err)
+		return verification{}, err
 	}
 	if expected := t.identity.ClusterID; expected != "" && identity.ClusterID != expected {
 		return verification{}, fmt.Errorf("cluster_id=%q, expected %q", identity.ClusterID, expected)
 	}
-	if slices.ContainsFunc(verifiedChains[0], t.denied.contains) {
+	if slices.ContainsFunc(verifiedChain, t.denied.contains) {
 		return verification{}, errors.New("the certificate is on the deny list")
 	}
-	result := verification{identity: identity, expiry: findEarliestExpiry(verifiedChains[0])}
-	for _, certificate := range verifiedChains[0][:len(verifiedChains[0])-1] {
+	result := verification{identity: identity, expiry: findEarliestExpiry(verifiedChain)}
+	for _, certificate := range verifiedChain[:len(verifiedChain)-1] {
 		result.denyEntries = append(result.denyEntries, FormatSerial(certificate), FormatFingerprint(certificate))
 	}
 	return result, nil
+}
+
+// buildChain returns a chain from the leaf of presented to a CA of role's domain, in which every certificate allows usage.
+func (t *trust) buildChain(presented []*x509.Certificate, role Role, usage x509.ExtKeyUsage, now time.Time) ([]*x509.Certificate, error) {
+	chains, err := presented[0].Verify(x509.VerifyOptions{
+		Roots:         newPool(t.authorities[role.Domain()]),
+		Intermediates: newPool(presented[1:]),
+		CurrentTime:   now,
+		KeyUsages:     []x509.ExtKeyUsage{usage},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("verify role=%q against the %s CA: %w", role, role.Domain(), err)
+	}
+	return chains[0], nil
 }
 
 // newPool never returns nil, which x509 would take to mean the system's roots.
