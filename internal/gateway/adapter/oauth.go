@@ -151,13 +151,14 @@ func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, re
 		switch {
 		case err != nil:
 			return nil, "", newArgumentError("the body is not a valid form")
+		case value == "": // RFC 6749 section 3.2 treats a parameter without a value as omitted.
 		case isRequirementParameter(name):
 			if err := buffers.parameters.addRequirement(name, value); err != nil {
 				return nil, "", err
 			}
 		case name == "token":
 			tokenString, tokenCount = value, tokenCount+1
-		case name == "client_secret" && value != "":
+		case name == "client_secret":
 			// The services reject a caller with several credentials.
 			authorization = append(slices.Clip(authorization), "Bearer "+value)
 		}
@@ -206,7 +207,17 @@ func writeOAuthError(response http.ResponseWriter, request *http.Request, err er
 	if _, _, isBasic := request.BasicAuth(); isBasic && statusCode == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", `Basic realm="tessaly"`)
 	}
-	// The RFC allows no quotation mark in a description.
-	description := strings.ReplaceAll(apierror.ToProto(err).GetMessage(), `"`, "'")
+	description := strings.Map(replaceForbiddenCharacter, apierror.ToProto(err).GetMessage())
 	writeJSON(response, statusCode, map[string]string{"error": errorCode, "error_description": description})
+}
+
+// replaceForbiddenCharacter keeps an error_description within printable ASCII, without quotation marks and backslashes.
+func replaceForbiddenCharacter(character rune) rune {
+	switch {
+	case character == '"':
+		return '\''
+	case character < ' ' || character > '~' || character == '\\':
+		return '?'
+	}
+	return character
 }
