@@ -3,6 +3,7 @@ package tests
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,10 +12,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
@@ -102,9 +106,42 @@ func TestAgentGivesTheGatewaysVerdicts(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, result.statusCode, route)
 	}
 
+	requireHealth := func(expected healthpb.HealthCheckResponse_ServingStatus) {
+		c.waitUntil(func() error {
+			response, err := healthpb.NewHealthClient(agent.connection).Check(c.ctx, new(healthpb.HealthCheckRequest))
+			if require.NoError(t, err); response.GetStatus() != expected {
+				return fmt.Errorf("health status=%s, expected %s", response.GetStatus(), expected)
+			}
+			return nil
+		})
+	}
+	requireHealth(healthpb.HealthCheckResponse_SERVING)
+	requirePingsAreAnswered(t, agent.connection.Target())
+
 	require.NoError(t, c.KillNodes("a1", "b1", "c1"))
+	requireHealth(healthpb.HealthCheckResponse_NOT_SERVING)
 	require.Equal(t, http.StatusServiceUnavailable, agent.send(http.MethodGet, "/v1/auth", "", "Authorization", "Bearer "+valid.Token).statusCode)
 	require.Equal(t, http.StatusServiceUnavailable, agent.send(http.MethodGet, "/readyz", "").statusCode)
+}
+
+// requirePingsAreAnswered sends more HTTP/2 pings without a call than grpc-go's default policy accepts.
+func requirePingsAreAnswered(t *testing.T, address string) {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	_, err = socket.Write([]byte(http2.ClientPreface))
+	framer := http2.NewFramer(socket, socket)
+	require.NoError(t, errors.Join(err, framer.WriteSettings()))
+	for range 10 {
+		require.NoError(t, framer.WritePing(false, [8]byte{}))
+		for frameType := http2.FrameSettings; frameType != http2.FramePing; {
+			frame, err := framer.ReadFrame()
+			require.NoError(t, err)
+			frameType = frame.Header().Type
+			require.NotEqual(t, http2.FrameGoAway, frameType)
+		}
+	}
 }
 
 func TestAgentRefusesOtherHostsAndStrongerCredentials(t *testing.T) {

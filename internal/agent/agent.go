@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -66,7 +68,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	grpcServer := grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}))
+	grpcServer := grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}),
+		// A gateway accepts keepalive pings at any rate. MinTime=0 would select 5 minutes.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}))
+	group, ctx := errgroup.WithContext(ctx)
+	healthpb.RegisterHealthServer(grpcServer, &healthService{checks: checks, lifetime: ctx})
 	tessalyv1.RegisterCheckServiceServer(grpcServer, checks)
 	services.RegisterGRPC(grpcServer)
 
@@ -74,7 +80,6 @@ func Run(ctx context.Context, options Options) error {
 	if options.GRPCAddress != "" {
 		servers[options.GRPCAddress] = grpcServer.Serve
 	}
-	group, ctx := errgroup.WithContext(ctx)
 	for address, serve := range servers {
 		group.Go(func() error {
 			listener, err := listen(address)
