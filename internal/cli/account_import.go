@@ -115,6 +115,9 @@ func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) e
 	if err := lines.getError(); err != nil {
 		return fmt.Errorf("line %d: %w", lines.number+1, err)
 	}
+	if len(linesByName) == 0 {
+		return newUsageError("the input has no account, expected one JSON object per line")
+	}
 	return i.sendBatch(ctx)
 }
 

@@ -47,7 +47,7 @@ func (app *application) registerFlags(root *cobra.Command) {
 	flags.StringVar(&app.vaultConfigPath, "vault-config", "", "the vault operator's profile `file` (default $"+vaultProfileVariable+")")
 	flags.StringVar(&app.endpoint, "endpoint", "", "use only the gateway at this gRPC `address`, with no failover")
 	flags.BoolVarP(&app.assumeYes, "yes", "y", false, "skip confirmations")
-	flags.DurationVar(&app.timeout, "timeout", defaultTimeout, "timeout of each request, including its retries")
+	flags.DurationVar(&app.timeout, "timeout", defaultTimeout, "timeout of each request, including its retries; if given, also of 'status --wait'")
 	cobra.CheckErr(root.MarkPersistentFlagFilename("config", "toml"))
 }
 

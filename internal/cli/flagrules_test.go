@@ -22,3 +22,11 @@ func TestEveryIntegerFlagWithALeadingZeroIsDecimal(t *testing.T) {
 	}
 	require.Contains(t, names, "expected-revision")
 }
+
+func TestAccountImportRefusesInputWithoutAccounts(t *testing.T) {
+	mock := startMockRegistry(t)
+	for _, input := range []string{"", "\uFEFF\r\n\r\n"} {
+		_, stderr := mock.runCommand(t, exitUsage, input, "account import -")
+		require.Contains(t, stderr, "the input has no account")
+	}
+}

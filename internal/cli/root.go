@@ -99,6 +99,12 @@ func prepareCommands(app *application, command *cobra.Command) {
 				return err
 			}
 			app.hasStarted = true
+			// Without --timeout, the wait of a status command has no limit.
+			if flags := command.Flags(); command.Name() == "status" && flags.Changed("wait") && flags.Changed("timeout") {
+				ctx, cancel := context.WithTimeout(command.Context(), app.timeout)
+				defer cancel()
+				command.SetContext(ctx)
+			}
 			return run(command, args)
 		}
 	} else if command.Run == nil {
