@@ -31,6 +31,9 @@ static_resources:
                         # An application that ignores letter case by Unicode rules may read U+0130 and U+0131 as "i".
                         - match: {safe_regex: {regex: '(?i)/adm%c4%b[01]n.*'}}
                           direct_response: {status: 400}
+
+                        # Add your routes here, longer paths first. Envoy takes the first match, and the two below match every path.
+
                         # Many applications ignore letter case.
                         - match: {prefix: /admin, case_sensitive: false}
                           route: {cluster: application}

@@ -1,14 +1,17 @@
 # Lets a request reach the application only with a valid token, which the agent on this host checks.
 http:
   routers:
+    # These two have the lowest priorities, so every router that you add takes precedence. One that also matches
+    # /admin without being meant for it, such as a Host rule, needs "&& !PathRegexp(`(?i)^/admin`)".
     application:
       rule: PathPrefix(`/`)
+      priority: 1
       middlewares: [tessaly, remove-token]
       service: application
     administration:
-      # Many applications ignore letter case. The longest rule applies, and PathPrefix(`/admin/db`) is shorter
-      # than this one, so write that as PathRegexp(`(?i)^/admin/db`).
+      # Many applications ignore letter case.
       rule: PathRegexp(`(?i)^/admin`)
+      priority: 2
       middlewares: [tessaly-admin, remove-token]
       service: application
     # The application must not read the path as another route than Traefik does. So these are refused: an encoded slash, a backslash,
