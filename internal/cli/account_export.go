@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 )
 
 // exportBatchCount is the number of accounts that are read concurrently and held in memory.
@@ -133,7 +134,7 @@ func (e *accountExporter) exportBatch(ctx context.Context, names []string, encod
 		default:
 			line := accountLine{
 				Name: account.Name, Scopes: account.Scopes, Disabled: account.State == client.StateDisabled,
-				documentFields: encodeDocument(account.Document),
+				DocumentFields: importfile.EncodeDocument(account.Document),
 			}
 			if err := encoder.Encode(line); err != nil {
 				return fmt.Errorf("write account %s: %w", account.Name, err)

@@ -18,12 +18,11 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
 const (
-	// maxImportLineSize admits the largest document with every byte escaped as \u00XX.
-	maxImportLineSize = 6*registry.MaxDocumentSize + 1<<20
 	// A batch is sent once it reaches either limit. With one more account it stays below the server's.
 	maxImportBatchCount = 1000
 	maxImportBatchSize  = registry.MaxBatchSize / 2
@@ -35,7 +34,7 @@ type accountLine struct {
 	Name     string   `json:"name"`
 	Scopes   []string `json:"scopes,omitempty"`
 	Disabled bool     `json:"disabled,omitempty"`
-	documentFields
+	importfile.DocumentFields
 }
 
 // importOutput is the JSON result of an import, also of one that stopped early.
@@ -90,11 +89,11 @@ type accountImporter struct {
 }
 
 func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) error {
-	lines := newLineReader(input)
+	lines := importfile.NewLineReader(input)
 	// With --skip-existing, the cluster would not tell a repeated name from an account of an earlier run.
 	linesByName := make(map[string]int)
-	for lines.scan() {
-		line, lineNumber := bytes.TrimSpace(lines.getLine()), lines.number
+	for lines.Scan() {
+		line, lineNumber := bytes.TrimSpace(lines.GetLine()), lines.Number
 		if len(line) == 0 {
 			continue
 		}
@@ -112,8 +111,8 @@ func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) e
 			}
 		}
 	}
-	if err := lines.getError(); err != nil {
-		return fmt.Errorf("line %d: %w", lines.number+1, err)
+	if err := lines.GetError(); err != nil {
+		return fmt.Errorf("line %d: %w", lines.Number+1, err)
 	}
 	if len(linesByName) == 0 {
 		return newUsageError("the input has no account, expected one JSON object per line")
@@ -131,7 +130,7 @@ func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
 	if err != nil {
 		return client.CreateAccount{}, 0, err
 	}
-	document, err := account.decode()
+	document, err := account.Decode()
 	if err != nil {
 		return client.CreateAccount{}, 0, err
 	}

@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -48,34 +45,6 @@ func (f *readFlags) buildOptions() []client.ReadOption {
 		return []client.ReadOption{client.AllowStale()}
 	}
 	return nil
-}
-
-// documentFields is the JSON form of an opaque document: a string if it is UTF-8, otherwise base64.
-// It is never embedded as a JSON value, which would not preserve its bytes.
-type documentFields struct {
-	Document       string `json:"document,omitempty"`
-	DocumentBase64 string `json:"document_base64,omitempty"`
-}
-
-func encodeDocument(document []byte) documentFields {
-	if utf8.Valid(document) {
-		return documentFields{Document: string(document)}
-	}
-	return documentFields{DocumentBase64: base64.StdEncoding.EncodeToString(document)}
-}
-
-func (d documentFields) decode() ([]byte, error) {
-	if d.DocumentBase64 == "" {
-		return []byte(d.Document), nil
-	}
-	if d.Document != "" {
-		return nil, errors.New("both document and document_base64 are set, expected at most one")
-	}
-	document, err := base64.StdEncoding.DecodeString(d.DocumentBase64)
-	if err != nil {
-		return nil, fmt.Errorf("document_base64: %w", err)
-	}
-	return document, nil
 }
 
 // printRecord prints the result of a get command.

@@ -23,6 +23,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
@@ -336,7 +337,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 	mock := startMockRegistry(t)
 	for _, line := range []string{
 		`{"name":"a"}`, `{"name":""}`, `{"name":"b"`, `{"name":"b"} {}`, `{"nam":"b"}`, `{"name":"b","document":7}`,
-		`{"name":"b","document_base64":"?"}`, "{\"name\":\"b\",\"document\":\"\xff\"}", strings.Repeat("x", maxImportLineSize+1),
+		`{"name":"b","document_base64":"?"}`, "{\"name\":\"b\",\"document\":\"\xff\"}", strings.Repeat("x", importfile.MaxLineSize+1),
 		`{"name":"c","disabled":true,"disabled":false}`, `{"name":"d","document":"\udc80"}`,
 		`{"name":"e","disabled":true,"Disabled":false}`, `["a"]`, `{"name":"f","scopes":"x"}`,
 	} {

@@ -12,13 +12,13 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (
 	// maxTokenInputSize bounds what is read from stdin in place of a token.
 	maxTokenInputSize = 64 << 10
-	byteOrderMark     = "\ufeff"
 )
 
 // checkOutput is the JSON result of a check. Result is valid, invalid or unavailable.
@@ -127,7 +127,7 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 // for one line and does not echo it.
 func (app *application) readToken(ctx context.Context) (string, error) {
 	read := func() ([]byte, error) {
-		return io.ReadAll(io.LimitReader(newTextReader(app.stdin), maxTokenInputSize+1))
+		return io.ReadAll(io.LimitReader(importfile.NewTextReader(app.stdin), maxTokenInputSize+1))
 	}
 	if file, ok := app.stdin.(*os.File); ok && isTerminal(file) {
 		descriptor := int(file.Fd())
@@ -153,7 +153,7 @@ func (app *application) readToken(ctx context.Context) (string, error) {
 		if len(input) > maxTokenInputSize {
 			return "", newUsageError("stdin has more than %d bytes, expected one token", maxTokenInputSize)
 		}
-		return strings.TrimSpace(strings.TrimPrefix(string(input), byteOrderMark)), nil
+		return strings.TrimSpace(strings.TrimPrefix(string(input), importfile.ByteOrderMark)), nil
 	case <-ctx.Done():
 		return "", fmt.Errorf("read the token from stdin: %w", ctx.Err())
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -111,7 +112,7 @@ The default timeout is 2m for each batch.`,
 			defer func() { _ = input.Close() }()
 			return app.runWithClient(func(registryClient *client.Client) error {
 				importer.client = registryClient
-				importer.importLines(command.Context(), readTokenLines(input))
+				importer.importLines(command.Context(), importfile.ReadTokenLines(input))
 				return importer.printOutput()
 			})
 		},
@@ -145,7 +146,7 @@ type tokenImporter struct {
 type firstLine struct{ number, contentHash uint32 }
 
 type tokenBatch struct {
-	lines []tokenLine
+	lines []importfile.TokenLine
 	size  int
 	// results has one element for each line, and duration is set, once finished is closed.
 	results  []client.ImportResult
@@ -153,20 +154,20 @@ type tokenBatch struct {
 	finished chan struct{}
 }
 
-func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[tokenLine]) {
+func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[importfile.TokenLine]) {
 	progress, batch, seed := newCountProgress(i.app, "processed", "tokens"), new(tokenBatch), maphash.MakeSeed()
 	for line := range lines {
-		if line.number < i.startLine && line.isRecord {
+		if line.Number < i.startLine && line.IsRecord {
 			continue
 		}
-		if i.output.DryRun && line.err == nil && !line.isRevoked {
-			line.err = i.checkRepeatedSecret(seed, &line)
+		if i.output.DryRun && line.Err == nil && !line.IsRevoked {
+			line.Err = i.checkRepeatedSecret(seed, &line)
 		}
-		batch.lines, batch.size = append(batch.lines, line), batch.size+line.size
-		if len(batch.lines) >= i.batchCount || batch.size >= maxImportBatchSize || line.err != nil && !i.output.DryRun {
+		batch.lines, batch.size = append(batch.lines, line), batch.size+line.Size
+		if len(batch.lines) >= i.batchCount || batch.size >= maxImportBatchSize || line.Err != nil && !i.output.DryRun {
 			i.startBatch(ctx, batch)
 			batch = new(tokenBatch)
-			if i.finishBatches(i.concurrency - 1); i.isStopped || line.err != nil && !i.output.DryRun {
+			if i.finishBatches(i.concurrency - 1); i.isStopped || line.Err != nil && !i.output.DryRun {
 				break
 			}
 			i.reportProgress(progress)
@@ -185,10 +186,10 @@ func (i *tokenImporter) reportProgress(progress *countProgress) {
 	}
 }
 
-func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *tokenLine) error {
-	digest, _ := token.ParseSHA256(line.token.SHA256) // The reader has validated it.
-	content := fmt.Sprint(line.token.Account, line.token.Scopes, line.token.Audiences, line.token.ExpireTime.Unix())
-	key, current := [12]byte(digest[:]), firstLine{uint32(line.number), uint32(maphash.String(seed, content))}
+func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *importfile.TokenLine) error {
+	digest, _ := token.ParseSHA256(line.Token.SHA256) // The reader has validated it.
+	content := fmt.Sprint(line.Token.Account, line.Token.Scopes, line.Token.Audiences, line.Token.ExpireTime.Unix())
+	key, current := [12]byte(digest[:]), firstLine{uint32(line.Number), uint32(maphash.String(seed, content))}
 	if first, found := i.firstLines[key]; found {
 		if first.contentHash != current.contentHash {
 			return fmt.Errorf("line %d has the same sha256 with another account, expire_time, scopes or audiences", first.number)
@@ -226,14 +227,14 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 	var tokenIndexes, revocationIndexes []int
 	for index, line := range b.lines {
 		switch {
-		case line.err != nil:
-			b.results[index].Err = &client.Error{Reason: client.ReasonInvalidArgument, Message: line.err.Error()}
-		case !line.isRevoked:
-			tokens, tokenIndexes = append(tokens, line.token), append(tokenIndexes, index)
+		case line.Err != nil:
+			b.results[index].Err = &client.Error{Reason: client.ReasonInvalidArgument, Message: line.Err.Error()}
+		case !line.IsRevoked:
+			tokens, tokenIndexes = append(tokens, line.Token), append(tokenIndexes, index)
 		case options.DryRun:
 			b.results[index].Outcome = client.ImportRevoked
 		default:
-			revocations, revocationIndexes = append(revocations, client.RevokeImportedToken{SHA256: line.token.SHA256}), append(revocationIndexes, index)
+			revocations, revocationIndexes = append(revocations, client.RevokeImportedToken{SHA256: line.Token.SHA256}), append(revocationIndexes, index)
 		}
 	}
 	// Each result has its own error.
@@ -257,7 +258,7 @@ func (i *tokenImporter) finishBatches(remainingCount int) {
 			i.batchCount = min(max(i.batchCount, 2*len(batch.lines)), maxTokenBatchCount)
 		}
 		for index, result := range batch.results {
-			i.countResult(batch.lines[index].number, result)
+			i.countResult(batch.lines[index].Number, result)
 		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
@@ -64,7 +65,7 @@ Keep FILE.accounts with it, which lists the replaced accounts.`,
 			}
 			return app.runWithClient(func(registryClient *client.Client) error {
 				reissuer.client = registryClient
-				err := errors.Join(reissuer.reissueLines(command.Context(), newLineReader(input)), reissuer.secrets.removeRejected())
+				err := errors.Join(reissuer.reissueLines(command.Context(), importfile.NewLineReader(input)), reissuer.secrets.removeRejected())
 				output := &reissuer.output
 				if err != nil {
 					output.Error = newErrorOutput(err)
@@ -117,17 +118,17 @@ func (l *reissueLine) lacksRevocation(sequence uint64) bool {
 	return l.ArchivedSequence != 0 && sequence > l.ArchivedSequence
 }
 
-func (r *tokenReissuer) reissueLines(ctx context.Context, lines *lineReader) error {
+func (r *tokenReissuer) reissueLines(ctx context.Context, lines *importfile.LineReader) error {
 	var batch []*reissueLine
-	for size := 0; lines.scan(); {
-		text := bytes.TrimSpace(lines.getLine())
+	for size := 0; lines.Scan(); {
+		text := bytes.TrimSpace(lines.GetLine())
 		if len(text) == 0 {
 			continue
 		}
-		line, err := parseReissueLine(text, lines.number)
+		line, err := parseReissueLine(text, lines.Number)
 		switch {
 		case err != nil:
-			r.output.addProblem(lines.number, &client.Error{Reason: client.ReasonInvalidArgument, Message: err.Error()})
+			r.output.addProblem(lines.Number, &client.Error{Reason: client.ReasonInvalidArgument, Message: err.Error()})
 		case line.SkipReason != "" || line.TokenID != "" && !line.id.Expiry().Time().After(time.Now()):
 			r.output.SkippedCount++
 		default:
@@ -140,8 +141,8 @@ func (r *tokenReissuer) reissueLines(ctx context.Context, lines *lineReader) err
 			batch, size = nil, 0
 		}
 	}
-	if err := lines.getError(); err != nil {
-		return fmt.Errorf("line %d: %w", lines.number+1, err)
+	if err := lines.GetError(); err != nil {
+		return fmt.Errorf("line %d: %w", lines.Number+1, err)
 	}
 	return r.reissueBatch(ctx, batch)
 }
@@ -156,7 +157,7 @@ func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
 	if line.SkipReason != "" {
 		return line, nil
 	}
-	if line.document, err = line.decode(); err == nil && line.TokenID != "" {
+	if line.document, err = line.Decode(); err == nil && line.TokenID != "" {
 		line.id, err = token.ParseID(line.TokenID)
 	}
 	return line, errors.Join(err, registry.ValidateName(line.Account))

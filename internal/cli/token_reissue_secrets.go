@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/base/atomicfile"
 	"github.com/tessaly/registry/internal/base/durable"
+	"github.com/tessaly/registry/internal/cli/importfile"
 )
 
 // secretLine is one line of the file of new secrets.
@@ -55,23 +56,23 @@ func (s *secretFile) load() error {
 	} else if !info.Mode().IsRegular() || info.Mode().Perm()&0o077 != 0 {
 		return fmt.Errorf("%s has mode=%s, expected a regular file that only its owner can access", s.file.Name(), info.Mode())
 	}
-	lines, size := newLineReader(s.file), 0
-	for lines.scan() {
+	lines, size := importfile.NewLineReader(s.file), 0
+	for lines.Scan() {
 		var line secretLine
-		text := lines.getLine()
+		text := lines.GetLine()
 		err := json.Unmarshal(text, &line)
 		if start := []byte(`{"account":`); !bytes.HasSuffix(text, []byte("\n")) && err != nil && (bytes.HasPrefix(text, start) || bytes.HasPrefix(start, text)) {
 			return s.file.Truncate(int64(size))
 		}
 		if id, idErr := client.ComputeTokenID(line.Token); err != nil || idErr != nil || id != line.TokenID {
-			return fmt.Errorf("%s: line %d is not from an earlier reissue", s.file.Name(), lines.number)
+			return fmt.Errorf("%s: line %d is not from an earlier reissue", s.file.Name(), lines.Number)
 		}
 		s.earlierAccounts[line.Account] = true
 		if s.newIDs[line.OldTokenID], size = line.TokenID, size+len(text); !bytes.HasSuffix(text, []byte("\n")) {
 			s.unsynced.WriteByte('\n')
 		}
 	}
-	return lines.getError()
+	return lines.GetError()
 }
 
 // findOrGenerate returns the ID of a token's replacement. It may be issued only after the next sync.

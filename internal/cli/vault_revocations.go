@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/cli/importfile"
 )
 
 // revokedLine is one line of a list of revocations: a token, or an account if TokenID is empty.
@@ -33,7 +34,7 @@ type revokedLine struct {
 	Disabled             bool     `json:"disabled,omitempty"`
 	RevocationsPerMinute uint32   `json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64   `json:"write_bytes_per_minute,omitempty"`
-	documentFields
+	importfile.DocumentFields
 }
 
 // revocationListOutput is the JSON result of the revocations command. The counts of accounts and tokens omit the skipped ones.
@@ -145,7 +146,7 @@ func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revoke
 	return revokedLine{
 		RevokeTime: convertTimestamp(record.GetRevokeTime()).String(), Operation: record.GetOperation(), Account: record.GetAccount(),
 		AccountUID: formatUID(record.GetAccountUid()), TokenID: record.GetTokenId(), SkipReason: record.GetSkipReason(),
-		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), documentFields: encodeDocument(record.GetDocument()),
+		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), DocumentFields: importfile.EncodeDocument(record.GetDocument()),
 		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(),
 		Revision: record.GetRevision(), ArchivedSequence: record.GetArchivedSequence(),
 	}

@@ -1,4 +1,4 @@
-package cli
+package importfile
 
 import (
 	"io"
@@ -28,19 +28,19 @@ func TestTokenFilesAsPeopleSaveThemGiveTheSameRecords(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"PostgreSQL": exported, "JSON Lines": jsonLines, "UTF-16": utf16, "CR": strings.ReplaceAll(exported, "\n", "\r"),
-		"BOM, CRLF and blank rows":      byteOrderMark + strings.ReplaceAll("\n"+exported, "\n", "\r\n,,,,,\r\n\r\n"),
-		"JSON with a BOM and CRLF":      byteOrderMark + strings.ReplaceAll("\n"+jsonLines, "\n", "\r\n\r\n"),
+		"BOM, CRLF and blank rows":      ByteOrderMark + strings.ReplaceAll("\n"+exported, "\n", "\r\n,,,,,\r\n\r\n"),
+		"JSON with a BOM and CRLF":      ByteOrderMark + strings.ReplaceAll("\n"+jsonLines, "\n", "\r\n\r\n"),
 		"a title, semicolons and space": "Tokens\nsep=;\n SHA256; Account; Expire Time; Scopes; Audiences; Revoked;\n$1; a/b ;2030-01-31 12:00:00.5+00;read write;\"[\"\"x,y\"\"]\";FALSE;\n$2;;;;;TRUE;",
 		"tabs":                          "account\tsha256\tscopes\taudiences\texpire_time\trevoked\na/b\t$1\t{read,write}\t\"{\"\"x,y\"\"}\"\t2030-01-31T12:00:00.5Z\t\n\t$2\t\t\t\t1\n",
 	} {
-		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(content))))
+		lines := slices.Collect(ReadTokenLines(strings.NewReader(expandDigests(content))))
 		require.Len(t, lines, 2, name)
-		require.NoError(t, lines[0].err, name)
-		require.NoError(t, lines[1].err, name)
-		first := lines[0].token
+		require.NoError(t, lines[0].Err, name)
+		require.NoError(t, lines[1].Err, name)
+		first := lines[0].Token
 		require.Equal(t, []any{"a/b", expandDigests("$1"), []string{"read", "write"}, []string{"x,y"}, time.Date(2030, 1, 31, 12, 0, 0, 5e8, time.UTC), false},
-			[]any{first.Account, first.SHA256, first.Scopes, first.Audiences, first.ExpireTime.UTC(), lines[0].isRevoked}, name)
-		require.Equal(t, []any{expandDigests("$2"), true}, []any{lines[1].token.SHA256, lines[1].isRevoked}, name)
+			[]any{first.Account, first.SHA256, first.Scopes, first.Audiences, first.ExpireTime.UTC(), lines[0].IsRevoked}, name)
+		require.Equal(t, []any{expandDigests("$2"), true}, []any{lines[1].Token.SHA256, lines[1].IsRevoked}, name)
 	}
 }
 
@@ -58,10 +58,10 @@ func TestCSVDocumentsAreExact(t *testing.T) {
 		"account\tsha256\tdocument\na\t$1\t owner: a\n":                          " owner: a",
 		"account,sha256,document\ra,$1,\"a\rb\nc\r\nd\n\re\"\r":                  "a\rb\nc\r\nd\n\re",
 	} {
-		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(content))))
+		lines := slices.Collect(ReadTokenLines(strings.NewReader(expandDigests(content))))
 		require.Len(t, lines, 1, content)
-		require.NoError(t, lines[0].err, content)
-		require.Equal(t, expected, string(lines[0].token.Document), content)
+		require.NoError(t, lines[0].Err, content)
+		require.Equal(t, expected, string(lines[0].Token.Document), content)
 	}
 }
 
@@ -92,44 +92,44 @@ func TestBadTokenRecordIsReportedWithItsLine(t *testing.T) {
 		{"account,sha256,scopes\na,$1,{}", "scopes is an empty list", 2},
 		{`{"account": "a", "sha256": "$1"} {}`, "one complete JSON object", 1},
 	} {
-		lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(example.content))))
+		lines := slices.Collect(ReadTokenLines(strings.NewReader(expandDigests(example.content))))
 		require.NotEmpty(t, lines, example.content)
 		last := lines[len(lines)-1]
-		require.ErrorContains(t, last.err, example.expectedError, example.content)
-		require.NotContains(t, last.err.Error(), "sk_live_secret")
-		require.Equal(t, example.expectedLine, last.number, example.content)
+		require.ErrorContains(t, last.Err, example.expectedError, example.content)
+		require.NotContains(t, last.Err.Error(), "sk_live_secret")
+		require.Equal(t, example.expectedLine, last.Number, example.content)
 	}
 }
 
 func TestEscapedUnpairedSurrogateInATokenDocumentIsRefused(t *testing.T) {
-	lines := slices.Collect(readTokenLines(strings.NewReader(expandDigests(`{"account": "a", "sha256": "$1", "document": "x\ud83dy"}
+	lines := slices.Collect(ReadTokenLines(strings.NewReader(expandDigests(`{"account": "a", "sha256": "$1", "document": "x\ud83dy"}
 {"account": "a", "sha256": "$1", "document": "\ude00"}
 {"account": "a", "sha256": "$1", "document":  " \ud83d\ude00\ufffd\u0000\\ud83d\/ "}
 {"document": "x\ud83dy", "sha256": "$2", "revoked": true}`))))
 	require.Len(t, lines, 4)
-	require.ErrorContains(t, lines[0].err, "unpaired surrogate")
-	require.ErrorContains(t, lines[1].err, "unpaired surrogate")
-	require.NoError(t, lines[2].err)
-	require.Equal(t, " \U0001F600\ufffd\x00\\ud83d/ ", string(lines[2].token.Document))
-	require.NoError(t, lines[3].err)
-	require.True(t, lines[3].isRevoked)
+	require.ErrorContains(t, lines[0].Err, "unpaired surrogate")
+	require.ErrorContains(t, lines[1].Err, "unpaired surrogate")
+	require.NoError(t, lines[2].Err)
+	require.Equal(t, " \U0001F600\ufffd\x00\\ud83d/ ", string(lines[2].Token.Document))
+	require.NoError(t, lines[3].Err)
+	require.True(t, lines[3].IsRevoked)
 }
 
 func TestUnpairedSurrogateInAUTF16FileIsRefused(t *testing.T) {
 	prefix, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expandDigests("account,sha256,document\na,$1,x"))
 	require.NoError(t, err)
-	lines := slices.Collect(readTokenLines(strings.NewReader(prefix + "\x3d\xd8y\x00\n\x00")))
+	lines := slices.Collect(ReadTokenLines(strings.NewReader(prefix + "\x3d\xd8y\x00\n\x00")))
 	require.Len(t, lines, 1)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, lines[0].err, "document=%+q", lines[0].token.Document) })
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, lines[0].Err, "document=%+q", lines[0].Token.Document) })
 }
 
 func TestReadErrorInACSVRecordIsReportedAtItsFirstLine(t *testing.T) {
 	row := strings.Repeat("ab", 32) + ",ledger,"
 	for _, partialRecord := range []string{"", row[:20], row + "\"first\n", row + "\"first\nsecond"} {
 		input := io.MultiReader(strings.NewReader("sha256,account,document\n"+row+"text\n"+partialRecord), iotest.ErrReader(iotest.ErrTimeout))
-		lines := slices.Collect(readTokenLines(input))
+		lines := slices.Collect(ReadTokenLines(input))
 		require.Len(t, lines, 2, "partialRecord=%q", partialRecord)
-		require.ErrorIs(t, lines[1].err, iotest.ErrTimeout)
-		require.Equal(t, 3, lines[1].number, "partialRecord=%q", partialRecord)
+		require.ErrorIs(t, lines[1].Err, iotest.ErrTimeout)
+		require.Equal(t, 3, lines[1].Number, "partialRecord=%q", partialRecord)
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package importfile
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 // csvRecordReader reads the records after a CSV header, and keeps the bytes of one column's documents exact. By itself, a
 // csv.Reader drops a carriage return before every line feed, and the spaces before every cell or none.
 type csvRecordReader struct {
-	lines        *lineReader
+	lines        *LineReader
 	parser       *csv.Reader
 	headerNumber int
 	// documentColumn is negative if there is none.
@@ -25,12 +25,12 @@ type csvRecordReader struct {
 }
 
 // newCSVRecordReader starts after the current line, which is the header.
-func newCSVRecordReader(lines *lineReader, separator rune, documentColumn int) *csvRecordReader {
-	r := &csvRecordReader{lines: lines, headerNumber: lines.number, documentColumn: documentColumn}
+func newCSVRecordReader(lines *LineReader, separator rune, documentColumn int) *csvRecordReader {
+	r := &csvRecordReader{lines: lines, headerNumber: lines.Number, documentColumn: documentColumn}
 	r.parser = newCSVReader(r, separator)
-	header := newCSVReader(bytes.NewReader(lines.getLine()), separator)
+	header := newCSVReader(bytes.NewReader(lines.GetLine()), separator)
 	if _, err := header.Read(); err == nil && documentColumn >= 0 {
-		padding, _ := findPadding(header, documentColumn, lines.getLine(), 1)
+		padding, _ := findPadding(header, documentColumn, lines.GetLine(), 1)
 		r.isPadded = padding != ""
 	}
 	return r
@@ -39,7 +39,7 @@ func newCSVRecordReader(lines *lineReader, separator rune, documentColumn int) *
 // readRecord is csv.Reader.Read.
 func (r *csvRecordReader) readRecord() ([]string, error) {
 	r.record, r.isInsideQuotes = r.record[:0], false
-	firstLine := r.lines.number - r.headerNumber + 1
+	firstLine := r.lines.Number - r.headerNumber + 1
 	cells, err := r.parser.Read()
 	if err != nil || r.documentColumn < 0 || r.documentColumn >= len(cells) {
 		return cells, err
@@ -68,7 +68,7 @@ func (r *csvRecordReader) hasLineEnd() bool { return bytes.HasSuffix(r.record, [
 // hasByteOrderMarkInDocument reports whether the current line starts with one that belongs to an unquoted document, and not to a
 // concatenated file.
 func (r *csvRecordReader) hasByteOrderMarkInDocument() bool {
-	line, hasMark := bytes.CutPrefix(r.lines.scanner.Bytes(), []byte(byteOrderMark))
+	line, hasMark := bytes.CutPrefix(r.lines.scanner.Bytes(), []byte(ByteOrderMark))
 	if !hasMark || r.documentColumn != 0 || len(bytes.TrimSpace(line)) == 0 || line[0] == '"' {
 		return false
 	}
@@ -79,10 +79,10 @@ func (r *csvRecordReader) hasByteOrderMarkInDocument() bool {
 // Read gives the parser one line at a time, so that it reads none of the next record.
 func (r *csvRecordReader) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
-		if !r.lines.scan() {
-			return 0, cmp.Or(r.lines.getError(), io.EOF)
+		if !r.lines.Scan() {
+			return 0, cmp.Or(r.lines.GetError(), io.EOF)
 		}
-		line, start := r.lines.getLine(), len(r.record)
+		line, start := r.lines.GetLine(), len(r.record)
 		if r.isInsideQuotes || r.hasByteOrderMarkInDocument() {
 			line = r.lines.scanner.Bytes()
 		}

@@ -1,0 +1,86 @@
+package importfile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-faster/jx"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+// readJSONTokens starts with the current line.
+func readJSONTokens(lines *LineReader, yield func(TokenLine) bool) {
+	for hasLine := true; hasLine; hasLine = lines.Scan() {
+		if line := bytes.TrimSpace(lines.GetLine()); len(line) > 0 {
+			fields, err := decodeJSONFields(line)
+			if !yield(buildTokenLine(lines.Number, &fields, err)) {
+				return
+			}
+		}
+	}
+	if err := lines.GetError(); err != nil {
+		yield(TokenLine{Number: lines.Number + 1, Err: err})
+	}
+}
+
+func decodeJSONFields(line []byte) (fields tokenFields, err error) {
+	if !jx.Valid(line) || line[0] != '{' {
+		return fields, errors.New("expected one complete JSON object per line")
+	}
+	var isPresent [tokenFieldCount]bool
+	var fieldErr, documentErr error
+	err = jx.DecodeBytes(line).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+		index := slices.Index(tokenFieldNames[:], string(key))
+		switch {
+		case index < 0:
+			fieldErr = newUnknownFieldError("key", string(key))
+		case isPresent[index]:
+			fieldErr = fmt.Errorf("key %q is repeated", key)
+		default:
+			isPresent[index] = true
+			if fields[index], fieldErr = decodeJSONField(decoder, index); errors.Is(fieldErr, errDocumentEncoding) {
+				fieldErr, documentErr = nil, fieldErr
+			}
+		}
+		return fieldErr
+	})
+	// A revocation does not use the document, and must not fail because of it.
+	if isRevoked, _ := parseRevoked(strings.TrimSpace(fields[fieldRevoked])); isRevoked {
+		documentErr = nil
+	}
+	return fields, cmp.Or(fieldErr, err, documentErr)
+}
+
+var errDocumentEncoding = errors.New("document is not UTF-8 or has an unpaired surrogate; use document_base64 for binary documents")
+
+// decodeDocumentString uses protojson, because jx replaces an unpaired surrogate with U+FFFD.
+func decodeDocumentString(decoder *jx.Decoder) (string, error) {
+	text, err := decoder.Raw()
+	var document wrapperspb.StringValue
+	if err == nil && protojson.Unmarshal(text, &document) != nil {
+		err = errDocumentEncoding
+	}
+	return document.GetValue(), err
+}
+
+func decodeJSONField(decoder *jx.Decoder, index int) (string, error) {
+	switch valueType := decoder.Next(); {
+	case valueType == jx.Null:
+		return "", decoder.Null()
+	case valueType == jx.String && index == fieldDocument:
+		return decodeDocumentString(decoder)
+	case valueType == jx.String:
+		return decoder.Str()
+	case valueType == jx.Array && (index == fieldScopes || index == fieldAudiences), valueType == jx.Bool && index == fieldRevoked,
+		(valueType == jx.Array || valueType == jx.Object) && index == fieldDocument:
+		text, err := decoder.Raw()
+		return strings.TrimSpace(string(text)), err
+	default:
+		return "", fmt.Errorf("%s is a JSON %s, expected a string", tokenFieldNames[index], valueType)
+	}
+}
