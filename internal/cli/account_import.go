@@ -10,11 +10,8 @@ import (
 	"maps"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -123,9 +120,6 @@ func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) e
 // parseAccountLine returns a line's operation and its encoded size. It applies the server's
 // validation, because the server rejects a whole batch for one malformed operation.
 func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
-	if !utf8.Valid(line) {
-		return client.CreateAccount{}, 0, errors.New("the line is not UTF-8; use document_base64 for binary documents")
-	}
 	account, err := decodeAccountLine(line)
 	if err != nil {
 		return client.CreateAccount{}, 0, err
@@ -152,9 +146,8 @@ func decodeAccountLine(line []byte) (account accountLine, err error) {
 		}
 		return account, fmt.Errorf("expected one JSON object per line: %w", err)
 	}
-	// encoding/json keeps the last of two equal keys, and replaces an unpaired surrogate with U+FFFD.
-	if err := protojson.Unmarshal(line, new(structpb.Struct)); err != nil {
-		return account, fmt.Errorf("expected an object without a repeated key or an unpaired surrogate: %w", err)
+	if err := importfile.CheckLosslessJSON(line); err != nil {
+		return account, err
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		var target any

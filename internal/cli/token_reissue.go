@@ -157,6 +157,9 @@ func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
 	if line.SkipReason != "" {
 		return line, nil
 	}
+	if err := importfile.CheckLosslessJSON(text); err != nil {
+		return nil, err
+	}
 	if line.document, err = line.Decode(); err == nil && line.TokenID != "" {
 		line.id, err = token.ParseID(line.TokenID)
 	}

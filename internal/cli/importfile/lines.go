@@ -8,19 +8,11 @@ import (
 	"io"
 	"strings"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
-const (
-	// MaxLineSize admits the largest document with every byte escaped as \u00XX.
-	MaxLineSize = 6*registry.MaxDocumentSize + 1<<20
-	// ByteOrderMark is that of UTF-8.
-	ByteOrderMark = "\ufeff"
-)
+// MaxLineSize admits the largest document with every byte escaped as \u00XX.
+const MaxLineSize = 6*registry.MaxDocumentSize + 1<<20
 
 // LineReader reads lines of a bounded length, and counts them.
 type LineReader struct {
@@ -29,11 +21,6 @@ type LineReader struct {
 	Number int
 	// lineEnd is the byte that ends the first line, and so every line. It is zero until that is known.
 	lineEnd byte
-}
-
-// NewTextReader converts input with a byte order mark to UTF-8 without one.
-func NewTextReader(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder()))
 }
 
 // NewLineReader decodes input like NewTextReader.

@@ -106,11 +106,11 @@ func newUnknownFieldError(kind, name string) error {
 func buildTokenLine(number int, fields *tokenFields, err error) TokenLine {
 	line := TokenLine{Number: number, Err: err, IsRecord: true}
 	for index, text := range fields {
-		if line.Err == nil && !utf8.ValidString(text) {
-			line.Err = fmt.Errorf("%s is not UTF-8", tokenFieldNames[index])
+		if index == fieldDocument {
+			continue
 		}
-		if index != fieldDocument {
-			fields[index] = strings.TrimSpace(text)
+		if fields[index] = strings.TrimSpace(text); line.Err == nil && !utf8.ValidString(text) {
+			line.Err = fmt.Errorf("%s is not UTF-8 or has an unpaired surrogate", tokenFieldNames[index])
 		}
 	}
 	if line.Err == nil {
@@ -138,6 +138,9 @@ func (l *TokenLine) parseFields(fields *tokenFields) (err error) {
 	}
 	if l.Token.ExpireTime, err = parseExpireTime(fields[fieldExpireTime]); err != nil {
 		return err
+	}
+	if !utf8.ValidString(fields[fieldDocument]) {
+		return errDocumentEncoding
 	}
 	if l.Token.Document, err = (DocumentFields{fields[fieldDocument], fields[fieldDocumentBase64]}).Decode(); err != nil {
 		return err

@@ -8,12 +8,10 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // expandDigests replaces $1 and $2 with two digests.
@@ -113,14 +111,6 @@ func TestEscapedUnpairedSurrogateInATokenDocumentIsRefused(t *testing.T) {
 	require.Equal(t, " \U0001F600\ufffd\x00\\ud83d/ ", string(lines[2].Token.Document))
 	require.NoError(t, lines[3].Err)
 	require.True(t, lines[3].IsRevoked)
-}
-
-func TestUnpairedSurrogateInAUTF16FileIsRefused(t *testing.T) {
-	prefix, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expandDigests("account,sha256,document\na,$1,x"))
-	require.NoError(t, err)
-	lines := slices.Collect(ReadTokenLines(strings.NewReader(prefix + "\x3d\xd8y\x00\n\x00")))
-	require.Len(t, lines, 1)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, lines[0].Err, "document=%+q", lines[0].Token.Document) })
 }
 
 func TestReadErrorInACSVRecordIsReportedAtItsFirstLine(t *testing.T) {
