@@ -22,6 +22,9 @@ type WriteResult struct {
 	// Both are also set when the outcome is unknown, so that the caller can check or revoke the token.
 	TokenID string
 	Token   string
+	// MatchedNothing is set if no account has a revocation's name or prefix, or no known token its ID or
+	// SHA-256, as after a typing error. The revocation is recorded all the same.
+	MatchedNothing bool
 }
 
 // BatchResult is the result of one operation of a batch. OutcomeOf(Err) is its outcome.
@@ -203,6 +206,7 @@ func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (Wr
 	result := WriteResult{TokenID: s.prepared.tokenID, Token: s.prepared.secret}
 	if s.committed != nil {
 		result.CommitTime, result.Revision, result.AccountUID = convertTime(s.committed.CommitTime), s.committed.Revision, s.committed.AccountUid
+		result.MatchedNothing = s.committed.GetMatchedNothing()
 		return result, nil
 	}
 	failure := *cmp.Or(s.rejection, lastFailure)

@@ -171,6 +171,7 @@ undoes it. To revoke only the tokens and keep the account, use 'tessaly token re
 			operation: client.RevokeAccount{Name: name},
 			question:  fmt.Sprintf("Permanently revoke account %s and its tokens? No restore can undo this.", name),
 			summary:   "Revoked account " + name,
+			mismatch:  "no account has the name " + name,
 		}
 	})
 }

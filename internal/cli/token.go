@@ -187,6 +187,7 @@ No restore undoes it. Tokens issued later are valid. --prefix requires an operat
 			}
 			return app.runWrite(command, &flags, writePlan{
 				operation: client.RevokeToken{TokenID: tokenID}, summary: "Revoked token " + tokenID, output: writeOutput{TokenID: tokenID},
+				mismatch: "no token has the ID " + tokenID,
 			})
 		},
 	}
@@ -200,7 +201,9 @@ No restore undoes it. Tokens issued later are valid. --prefix requires an operat
 func planBulkRevocation(account, prefix string) writePlan {
 	plan := writePlan{operation: client.RevokeAccountTokens{Account: account}, output: writeOutput{Name: account, Prefix: prefix}}
 	target := "all tokens of account " + account
+	plan.mismatch = "no account has the name " + account
 	if prefix != "" {
+		plan.mismatch = fmt.Sprintf("no account has the prefix %q", prefix)
 		plan.operation, target = client.RevokePrefix{Prefix: prefix}, fmt.Sprintf("all tokens under prefix %q", prefix)
 	}
 	plan.question, plan.summary = fmt.Sprintf("Permanently revoke %s? No restore can undo this.", target), "Revoked "+target

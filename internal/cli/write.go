@@ -86,6 +86,8 @@ type writeOutput struct {
 	Revision   uint64    `json:"revision,omitempty"`
 	ExpireTime timestamp `json:"expire_time,omitzero"`
 	CommitTime timestamp `json:"commit_time"`
+	// MatchedNothing is that of client.WriteResult.
+	MatchedNothing bool `json:"matched_nothing,omitempty"`
 }
 
 // writePlan describes one write of a command.
@@ -97,6 +99,8 @@ type writePlan struct {
 	question string
 	// summary is the first line of the text result.
 	summary string
+	// mismatch says in the text result what a revocation has not found, if it matched nothing.
+	mismatch string
 	// output has the fields of the result that the command line determines.
 	output writeOutput
 }
@@ -126,6 +130,9 @@ func (app *application) runWrite(command *cobra.Command, flags *writeFlags, plan
 		}
 		output := plan.output
 		output.AccountUID, output.Revision, output.CommitTime = formatUID(result.AccountUID), result.Revision, timestamp(result.CommitTime)
+		if output.MatchedNothing = result.MatchedNothing; output.MatchedNothing {
+			plan.summary = "Nothing matched: " + plan.mismatch + ". The revocation is recorded, but check for a typing error."
+		}
 		if result.Token != "" {
 			output.Token, output.TokenID, output.ExpireTime = result.Token, result.TokenID, getExpireTime(result.TokenID)
 			app.protectOutputFile()

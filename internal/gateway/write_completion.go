@@ -30,6 +30,11 @@ const (
 // correctInterruptedResult gives a prefix revocation that has outlasted a shard's hold the time of its first shard, which spares the
 // tokens from after that. It depends only on the stored results, so every repeat agrees. A gateway of an earlier release would not.
 func correctInterruptedResult(merged *tessalyv1.WriteResult, parts []*writePart, formatLevel uint32) *tessalyv1.WriteResult {
+	if slices.ContainsFunc(parts, func(part *writePart) bool { return !part.results[0].GetMatchedNothing() }) {
+		for _, part := range parts {
+			part.results[0].MatchedNothing = nil
+		}
+	}
 	maxSpread := registry.MaxIssuanceHold
 	if formatLevel < logentry.PrefixTimeFormatLevel {
 		return merged
@@ -58,7 +63,7 @@ func (s *writeSender) takeWithdrawnAccounts(results []*tessalyv1.WriteResult) {
 			s.withdrawnAccounts = map[string]int64{}
 		}
 		s.withdrawnAccounts[account], s.withdrawalHash = earlierTime, hashCommitTime(s.withdrawalHash, result)
-		result.WithdrawnAccount, result.EarlierWithdrawalTime = "", 0
+		result.WithdrawnAccount, result.EarlierWithdrawalTime = nil, nil
 	}
 }
 

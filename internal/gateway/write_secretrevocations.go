@@ -209,6 +209,9 @@ func (c *writeCall) reportSecrets(results []*tessalyv1.WriteResult, err error) e
 		switch failure := cmp.Or(apierror.FromProto(results[revocation.index].GetError()), revocation.nativeErr); {
 		case failure == nil:
 			results[revocation.index].AccountUid = cmp.Or(results[revocation.index].GetAccountUid(), revocation.nativeUID)
+			if revocation.nativeUID != 0 {
+				results[revocation.index].MatchedNothing = nil
+			}
 		case revocation.hasEffect() || !revocation.hasTombstone && revocation.nativeErr != nil:
 			results[revocation.index] = &tessalyv1.WriteResult{Error: apierror.ToProto(newIncompleteRevocationError(failure))}
 		default:

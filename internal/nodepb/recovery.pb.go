@@ -709,9 +709,11 @@ func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
 type ReadSharedRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects later commit times, in Unix nanoseconds.
-	AfterTime     int64 `protobuf:"varint,1,opt,name=after_time,json=afterTime,proto3" json:"after_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterTime int64 `protobuf:"varint,1,opt,name=after_time,json=afterTime,proto3" json:"after_time,omitempty"`
+	// Also selects the prefix revocations without a commit time, and the KindUpgradeMarker rows.
+	IncludesUndated bool `protobuf:"varint,2,opt,name=includes_undated,json=includesUndated,proto3" json:"includes_undated,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadSharedRevocationsRequest) Reset() {
@@ -749,6 +751,13 @@ func (x *ReadSharedRevocationsRequest) GetAfterTime() int64 {
 		return x.AfterTime
 	}
 	return 0
+}
+
+func (x *ReadSharedRevocationsRequest) GetIncludesUndated() bool {
+	if x != nil {
+		return x.IncludesUndated
+	}
+	return false
 }
 
 type GetShardRecoveryRequest struct {
@@ -1502,10 +1511,11 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"recipients\x18\x03 \x03(\tR\n" +
 	"recipients\x12\x1a\n" +
 	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\"\x19\n" +
-	"\x17ReplaceTopologyResponse\"=\n" +
+	"\x17ReplaceTopologyResponse\"h\n" +
 	"\x1cReadSharedRevocationsRequest\x12\x1d\n" +
 	"\n" +
-	"after_time\x18\x01 \x01(\x03R\tafterTime\"/\n" +
+	"after_time\x18\x01 \x01(\x03R\tafterTime\x12)\n" +
+	"\x10includes_undated\x18\x02 \x01(\bR\x0fincludesUndated\"/\n" +
 	"\x17GetShardRecoveryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb9\x01\n" +
 	"\x16AcceptShardLossRequest\x12\x14\n" +

@@ -288,6 +288,8 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 		Random:     rand.Uint64,
 		Limits:     l.options.Limits,
 		Quota:      quota,
+
+		ProposedEntries: &l.overlay,
 	}
 	// A smaller lead comes from the commit times of other shards.
 	if lead := time.Duration(environment.CommitTime - now.Latest); lead > 2*clock.MaxSkew {

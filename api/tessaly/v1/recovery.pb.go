@@ -80,6 +80,59 @@ func (RecoveryState) EnumDescriptor() ([]byte, []int) {
 	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{0}
 }
 
+// UndatedPrefixAction is an operator's decision about the prefix revocations of the first two releases. Those have no commit
+// time, so a shard that may lack writes from before the upgrade cannot tell whether it has lost them.
+type UndatedPrefixAction int32
+
+const (
+	UndatedPrefixAction_UNDATED_PREFIX_ACTION_UNSPECIFIED UndatedPrefixAction = 0
+	// Revokes the recovered shards' tokens under those prefixes, except the ones issued since the recovery.
+	UndatedPrefixAction_UNDATED_PREFIX_ACTION_REVOKE UndatedPrefixAction = 1
+	// Revokes nothing, and accepts that such a revocation may be lost.
+	UndatedPrefixAction_UNDATED_PREFIX_ACTION_SKIP UndatedPrefixAction = 2
+)
+
+// Enum value maps for UndatedPrefixAction.
+var (
+	UndatedPrefixAction_name = map[int32]string{
+		0: "UNDATED_PREFIX_ACTION_UNSPECIFIED",
+		1: "UNDATED_PREFIX_ACTION_REVOKE",
+		2: "UNDATED_PREFIX_ACTION_SKIP",
+	}
+	UndatedPrefixAction_value = map[string]int32{
+		"UNDATED_PREFIX_ACTION_UNSPECIFIED": 0,
+		"UNDATED_PREFIX_ACTION_REVOKE":      1,
+		"UNDATED_PREFIX_ACTION_SKIP":        2,
+	}
+)
+
+func (x UndatedPrefixAction) Enum() *UndatedPrefixAction {
+	p := new(UndatedPrefixAction)
+	*p = x
+	return p
+}
+
+func (x UndatedPrefixAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UndatedPrefixAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tessaly_v1_recovery_proto_enumTypes[1].Descriptor()
+}
+
+func (UndatedPrefixAction) Type() protoreflect.EnumType {
+	return &file_api_tessaly_v1_recovery_proto_enumTypes[1]
+}
+
+func (x UndatedPrefixAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UndatedPrefixAction.Descriptor instead.
+func (UndatedPrefixAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
 type StartRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lost cluster's shard count. It is required if no node has a topology, and must match otherwise.
@@ -555,8 +608,10 @@ type AcceptLossRequest struct {
 	WithoutVault bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
 	// Also accepts a shard while some of its pending_copies are unreachable.
 	AllowMissingCopies bool `protobuf:"varint,3,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Needed only after a refusal that asks for it.
+	UndatedPrefixes UndatedPrefixAction `protobuf:"varint,4,opt,name=undated_prefixes,json=undatedPrefixes,proto3,enum=tessaly.v1.UndatedPrefixAction" json:"undated_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptLossRequest) Reset() {
@@ -610,6 +665,13 @@ func (x *AcceptLossRequest) GetAllowMissingCopies() bool {
 	return false
 }
 
+func (x *AcceptLossRequest) GetUndatedPrefixes() UndatedPrefixAction {
+	if x != nil {
+		return x.UndatedPrefixes
+	}
+	return UndatedPrefixAction_UNDATED_PREFIX_ACTION_UNSPECIFIED
+}
+
 var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
@@ -660,11 +722,12 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	" \x01(\bR\x17mayLackVaultRevocations\x12&\n" +
 	"\x0fvault_took_part\x18\v \x01(\bR\rvaultTookPart\x12%\n" +
 	"\x0epending_copies\x18\f \x03(\tR\rpendingCopies\x12%\n" +
-	"\x0eawaited_stores\x18\r \x03(\tR\rawaitedStores\"\xe8\x01\n" +
+	"\x0eawaited_stores\x18\r \x03(\tR\rawaitedStores\"\xb4\x02\n" +
 	"\x11AcceptLossRequest\x12A\n" +
 	"\x06epochs\x18\x01 \x03(\v2).tessaly.v1.AcceptLossRequest.EpochsEntryR\x06epochs\x12#\n" +
 	"\rwithout_vault\x18\x02 \x01(\bR\fwithoutVault\x120\n" +
-	"\x14allow_missing_copies\x18\x03 \x01(\bR\x12allowMissingCopies\x1a9\n" +
+	"\x14allow_missing_copies\x18\x03 \x01(\bR\x12allowMissingCopies\x12J\n" +
+	"\x10undated_prefixes\x18\x04 \x01(\x0e2\x1f.tessaly.v1.UndatedPrefixActionR\x0fundatedPrefixes\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*\xab\x01\n" +
@@ -673,7 +736,11 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\x1dRECOVERY_STATE_AWAITING_VAULT\x10\x01\x12\x1a\n" +
 	"\x16RECOVERY_STATE_FORMING\x10\x02\x12\x1e\n" +
 	"\x1aRECOVERY_STATE_QUARANTINED\x10\x03\x12\x1b\n" +
-	"\x17RECOVERY_STATE_ACCEPTED\x10\x042\xf2\x01\n" +
+	"\x17RECOVERY_STATE_ACCEPTED\x10\x04*~\n" +
+	"\x13UndatedPrefixAction\x12%\n" +
+	"!UNDATED_PREFIX_ACTION_UNSPECIFIED\x10\x00\x12 \n" +
+	"\x1cUNDATED_PREFIX_ACTION_REVOKE\x10\x01\x12\x1e\n" +
+	"\x1aUNDATED_PREFIX_ACTION_SKIP\x10\x022\xf2\x01\n" +
 	"\x0fRecoveryService\x12K\n" +
 	"\rStartRecovery\x12 .tessaly.v1.StartRecoveryRequest\x1a\x18.tessaly.v1.RecoveryPlan\x12I\n" +
 	"\vGetRecovery\x12\x1e.tessaly.v1.GetRecoveryRequest\x1a\x1a.tessaly.v1.RecoveryStatus\x12G\n" +
@@ -692,40 +759,42 @@ func file_api_tessaly_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_recovery_proto_rawDescData
 }
 
-var file_api_tessaly_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_tessaly_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_tessaly_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_tessaly_v1_recovery_proto_goTypes = []any{
 	(RecoveryState)(0),            // 0: tessaly.v1.RecoveryState
-	(*StartRecoveryRequest)(nil),  // 1: tessaly.v1.StartRecoveryRequest
-	(*RecoveryPlan)(nil),          // 2: tessaly.v1.RecoveryPlan
-	(*LostShard)(nil),             // 3: tessaly.v1.LostShard
-	(*GetRecoveryRequest)(nil),    // 4: tessaly.v1.GetRecoveryRequest
-	(*RecoveryStatus)(nil),        // 5: tessaly.v1.RecoveryStatus
-	(*ShardRecovery)(nil),         // 6: tessaly.v1.ShardRecovery
-	(*AcceptLossRequest)(nil),     // 7: tessaly.v1.AcceptLossRequest
-	nil,                           // 8: tessaly.v1.StartRecoveryRequest.NewNodesEntry
-	nil,                           // 9: tessaly.v1.AcceptLossRequest.EpochsEntry
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(UndatedPrefixAction)(0),      // 1: tessaly.v1.UndatedPrefixAction
+	(*StartRecoveryRequest)(nil),  // 2: tessaly.v1.StartRecoveryRequest
+	(*RecoveryPlan)(nil),          // 3: tessaly.v1.RecoveryPlan
+	(*LostShard)(nil),             // 4: tessaly.v1.LostShard
+	(*GetRecoveryRequest)(nil),    // 5: tessaly.v1.GetRecoveryRequest
+	(*RecoveryStatus)(nil),        // 6: tessaly.v1.RecoveryStatus
+	(*ShardRecovery)(nil),         // 7: tessaly.v1.ShardRecovery
+	(*AcceptLossRequest)(nil),     // 8: tessaly.v1.AcceptLossRequest
+	nil,                           // 9: tessaly.v1.StartRecoveryRequest.NewNodesEntry
+	nil,                           // 10: tessaly.v1.AcceptLossRequest.EpochsEntry
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 }
 var file_api_tessaly_v1_recovery_proto_depIdxs = []int32{
-	8,  // 0: tessaly.v1.StartRecoveryRequest.new_nodes:type_name -> tessaly.v1.StartRecoveryRequest.NewNodesEntry
-	3,  // 1: tessaly.v1.RecoveryPlan.shards:type_name -> tessaly.v1.LostShard
-	6,  // 2: tessaly.v1.RecoveryStatus.shards:type_name -> tessaly.v1.ShardRecovery
+	9,  // 0: tessaly.v1.StartRecoveryRequest.new_nodes:type_name -> tessaly.v1.StartRecoveryRequest.NewNodesEntry
+	4,  // 1: tessaly.v1.RecoveryPlan.shards:type_name -> tessaly.v1.LostShard
+	7,  // 2: tessaly.v1.RecoveryStatus.shards:type_name -> tessaly.v1.ShardRecovery
 	0,  // 3: tessaly.v1.ShardRecovery.state:type_name -> tessaly.v1.RecoveryState
-	10, // 4: tessaly.v1.ShardRecovery.missing_since:type_name -> google.protobuf.Timestamp
-	10, // 5: tessaly.v1.ShardRecovery.missing_until:type_name -> google.protobuf.Timestamp
-	9,  // 6: tessaly.v1.AcceptLossRequest.epochs:type_name -> tessaly.v1.AcceptLossRequest.EpochsEntry
-	1,  // 7: tessaly.v1.RecoveryService.StartRecovery:input_type -> tessaly.v1.StartRecoveryRequest
-	4,  // 8: tessaly.v1.RecoveryService.GetRecovery:input_type -> tessaly.v1.GetRecoveryRequest
-	7,  // 9: tessaly.v1.RecoveryService.AcceptLoss:input_type -> tessaly.v1.AcceptLossRequest
-	2,  // 10: tessaly.v1.RecoveryService.StartRecovery:output_type -> tessaly.v1.RecoveryPlan
-	5,  // 11: tessaly.v1.RecoveryService.GetRecovery:output_type -> tessaly.v1.RecoveryStatus
-	5,  // 12: tessaly.v1.RecoveryService.AcceptLoss:output_type -> tessaly.v1.RecoveryStatus
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 4: tessaly.v1.ShardRecovery.missing_since:type_name -> google.protobuf.Timestamp
+	11, // 5: tessaly.v1.ShardRecovery.missing_until:type_name -> google.protobuf.Timestamp
+	10, // 6: tessaly.v1.AcceptLossRequest.epochs:type_name -> tessaly.v1.AcceptLossRequest.EpochsEntry
+	1,  // 7: tessaly.v1.AcceptLossRequest.undated_prefixes:type_name -> tessaly.v1.UndatedPrefixAction
+	2,  // 8: tessaly.v1.RecoveryService.StartRecovery:input_type -> tessaly.v1.StartRecoveryRequest
+	5,  // 9: tessaly.v1.RecoveryService.GetRecovery:input_type -> tessaly.v1.GetRecoveryRequest
+	8,  // 10: tessaly.v1.RecoveryService.AcceptLoss:input_type -> tessaly.v1.AcceptLossRequest
+	3,  // 11: tessaly.v1.RecoveryService.StartRecovery:output_type -> tessaly.v1.RecoveryPlan
+	6,  // 12: tessaly.v1.RecoveryService.GetRecovery:output_type -> tessaly.v1.RecoveryStatus
+	6,  // 13: tessaly.v1.RecoveryService.AcceptLoss:output_type -> tessaly.v1.RecoveryStatus
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_recovery_proto_init() }
@@ -740,7 +809,7 @@ func file_api_tessaly_v1_recovery_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_recovery_proto_rawDesc), len(file_api_tessaly_v1_recovery_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -506,6 +506,11 @@ func (m *AcceptLossRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndatedPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndatedPrefixes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AllowMissingCopies {
 		i--
 		if m.AllowMissingCopies {
@@ -742,6 +747,9 @@ func (m *AcceptLossRequest) SizeVT() (n int) {
 	}
 	if m.AllowMissingCopies {
 		n += 2
+	}
+	if m.UndatedPrefixes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndatedPrefixes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2127,6 +2135,25 @@ func (m *AcceptLossRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowMissingCopies = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndatedPrefixes", wireType)
+			}
+			m.UndatedPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndatedPrefixes |= UndatedPrefixAction(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3573,6 +3600,25 @@ func (m *AcceptLossRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowMissingCopies = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndatedPrefixes", wireType)
+			}
+			m.UndatedPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndatedPrefixes |= UndatedPrefixAction(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1397,11 +1397,16 @@ type WriteResult struct {
 	// Set only between a store and a gateway.
 	ImportStep *ImportStepResult `protobuf:"bytes,8,opt,name=import_step,json=importStep,proto3" json:"import_step,omitempty"`
 	// Set only between a store and a gateway: the account whose admin tokens may have lost a permission to write, or "token:ID" for one of them.
-	WithdrawnAccount string `protobuf:"bytes,9,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
+	WithdrawnAccount *string `protobuf:"bytes,9,opt,name=withdrawn_account,json=withdrawnAccount,proto3,oneof" json:"withdrawn_account,omitempty"`
 	// Set only with withdrawn_account, if an earlier request has removed the permission: that one's commit time, in Unix nanoseconds.
-	EarlierWithdrawalTime int64 `protobuf:"varint,10,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3" json:"earlier_withdrawal_time,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	EarlierWithdrawalTime *int64 `protobuf:"varint,10,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3,oneof" json:"earlier_withdrawal_time,omitempty"`
+	// True if no account has a revocation's name or prefix, or no known token its ID or SHA-256, as after a typing error. The
+	// revocation is recorded all the same. Otherwise, and until every node is upgraded, the field is absent.
+	MatchedNothing *bool `protobuf:"varint,11,opt,name=matched_nothing,json=matchedNothing,proto3,oneof" json:"matched_nothing,omitempty"`
+	// Set only between a store and a gateway: identifies the call that committed a shard's part of a prefix revocation.
+	AttemptNonce  *uint64 `protobuf:"fixed64,12,opt,name=attempt_nonce,json=attemptNonce,proto3,oneof" json:"attempt_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -1491,15 +1496,29 @@ func (x *WriteResult) GetImportStep() *ImportStepResult {
 }
 
 func (x *WriteResult) GetWithdrawnAccount() string {
-	if x != nil {
-		return x.WithdrawnAccount
+	if x != nil && x.WithdrawnAccount != nil {
+		return *x.WithdrawnAccount
 	}
 	return ""
 }
 
 func (x *WriteResult) GetEarlierWithdrawalTime() int64 {
-	if x != nil {
-		return x.EarlierWithdrawalTime
+	if x != nil && x.EarlierWithdrawalTime != nil {
+		return *x.EarlierWithdrawalTime
+	}
+	return 0
+}
+
+func (x *WriteResult) GetMatchedNothing() bool {
+	if x != nil && x.MatchedNothing != nil {
+		return *x.MatchedNothing
+	}
+	return false
+}
+
+func (x *WriteResult) GetAttemptNonce() uint64 {
+	if x != nil && x.AttemptNonce != nil {
+		return *x.AttemptNonce
 	}
 	return 0
 }
@@ -2940,7 +2959,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xc7\x03\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x81\x05\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -2952,10 +2971,16 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12@\n" +
 	"\x0eimport_outcome\x18\a \x01(\x0e2\x19.tessaly.v1.ImportOutcomeR\rimportOutcome\x12=\n" +
 	"\vimport_step\x18\b \x01(\v2\x1c.tessaly.v1.ImportStepResultR\n" +
-	"importStep\x12+\n" +
-	"\x11withdrawn_account\x18\t \x01(\tR\x10withdrawnAccount\x126\n" +
+	"importStep\x120\n" +
+	"\x11withdrawn_account\x18\t \x01(\tH\x00R\x10withdrawnAccount\x88\x01\x01\x12;\n" +
 	"\x17earlier_withdrawal_time\x18\n" +
-	" \x01(\x03R\x15earlierWithdrawalTime\"\xd0\x01\n" +
+	" \x01(\x03H\x01R\x15earlierWithdrawalTime\x88\x01\x01\x12,\n" +
+	"\x0fmatched_nothing\x18\v \x01(\bH\x02R\x0ematchedNothing\x88\x01\x01\x12(\n" +
+	"\rattempt_nonce\x18\f \x01(\x06H\x03R\fattemptNonce\x88\x01\x01B\x14\n" +
+	"\x12_withdrawn_accountB\x1a\n" +
+	"\x18_earlier_withdrawal_timeB\x12\n" +
+	"\x10_matched_nothingB\x10\n" +
+	"\x0e_attempt_nonce\"\xd0\x01\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +
@@ -3260,6 +3285,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_UpdateAccount)(nil),

@@ -1069,15 +1069,31 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EarlierWithdrawalTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWithdrawalTime))
+	if m.AttemptNonce != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.AttemptNonce))
+		i--
+		dAtA[i] = 0x61
+	}
+	if m.MatchedNothing != nil {
+		i--
+		if *m.MatchedNothing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.EarlierWithdrawalTime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EarlierWithdrawalTime))
 		i--
 		dAtA[i] = 0x50
 	}
-	if len(m.WithdrawnAccount) > 0 {
-		i -= len(m.WithdrawnAccount)
-		copy(dAtA[i:], m.WithdrawnAccount)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithdrawnAccount)))
+	if m.WithdrawnAccount != nil {
+		i -= len(*m.WithdrawnAccount)
+		copy(dAtA[i:], *m.WithdrawnAccount)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.WithdrawnAccount)))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -2938,12 +2954,18 @@ func (m *WriteResult) SizeVT() (n int) {
 		l = m.ImportStep.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.WithdrawnAccount)
-	if l > 0 {
+	if m.WithdrawnAccount != nil {
+		l = len(*m.WithdrawnAccount)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EarlierWithdrawalTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierWithdrawalTime))
+	if m.EarlierWithdrawalTime != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EarlierWithdrawalTime))
+	}
+	if m.MatchedNothing != nil {
+		n += 2
+	}
+	if m.AttemptNonce != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6605,13 +6627,14 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.WithdrawnAccount = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.WithdrawnAccount = &s
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
 			}
-			m.EarlierWithdrawalTime = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6621,11 +6644,44 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.EarlierWithdrawalTime = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MatchedNothing = &b
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptNonce", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AttemptNonce = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12734,13 +12790,14 @@ func (m *WriteResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.WithdrawnAccount = stringValue
+			s := stringValue
+			m.WithdrawnAccount = &s
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWithdrawalTime", wireType)
 			}
-			m.EarlierWithdrawalTime = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12750,11 +12807,44 @@ func (m *WriteResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierWithdrawalTime |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.EarlierWithdrawalTime = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MatchedNothing = &b
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptNonce", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AttemptNonce = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -800,8 +800,8 @@ type RevocationRow struct {
 	Reapplied bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	// The XXH64 of the name of the principal that last revoked a wildcard ID.
 	RevokerHash uint64 `protobuf:"fixed64,11,opt,name=revoker_hash,json=revokerHash,proto3" json:"revoker_hash,omitempty"`
-	// Hashes of the principal and ID of the latest requests that revoked a prefix, oldest first. A request has the same hash on
-	// every shard. Empty if an earlier release wrote the row.
+	// The last element identifies the attempt that revoked a prefix, and is the same on every shard. Only the third release wrote
+	// further elements, and the earlier ones wrote none.
 	RequestHashes []uint64 `protobuf:"fixed64,12,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1474,6 +1474,8 @@ type RequestResult struct {
 	// As in tessaly.v1.WriteResult.
 	WithdrawnAccount      string `protobuf:"bytes,7,opt,name=withdrawn_account,json=withdrawnAccount,proto3" json:"withdrawn_account,omitempty"`
 	EarlierWithdrawalTime int64  `protobuf:"varint,8,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3" json:"earlier_withdrawal_time,omitempty"`
+	MatchedNothing        bool   `protobuf:"varint,11,opt,name=matched_nothing,json=matchedNothing,proto3" json:"matched_nothing,omitempty"`
+	AttemptNonce          uint64 `protobuf:"fixed64,12,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1560,6 +1562,20 @@ func (x *RequestResult) GetWithdrawnAccount() string {
 func (x *RequestResult) GetEarlierWithdrawalTime() int64 {
 	if x != nil {
 		return x.EarlierWithdrawalTime
+	}
+	return 0
+}
+
+func (x *RequestResult) GetMatchedNothing() bool {
+	if x != nil {
+		return x.MatchedNothing
+	}
+	return false
+}
+
+func (x *RequestResult) GetAttemptNonce() uint64 {
+	if x != nil {
+		return x.AttemptNonce
 	}
 	return 0
 }
@@ -1980,7 +1996,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"commitTime\x12<\n" +
 	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\x12'\n" +
 	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\x12-\n" +
-	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\xb5\x02\n" +
+	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\x83\x03\n" +
 	"\rRequestResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
@@ -1991,7 +2007,9 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
 	"commitTime\x12+\n" +
 	"\x11withdrawn_account\x18\a \x01(\tR\x10withdrawnAccount\x126\n" +
-	"\x17earlier_withdrawal_time\x18\b \x01(\x03R\x15earlierWithdrawalTime\"K\n" +
+	"\x17earlier_withdrawal_time\x18\b \x01(\x03R\x15earlierWithdrawalTime\x12'\n" +
+	"\x0fmatched_nothing\x18\v \x01(\bR\x0ematchedNothing\x12#\n" +
+	"\rattempt_nonce\x18\f \x01(\x06R\fattemptNonce\"K\n" +
 	"\x10IssuanceHoldsRow\x127\n" +
 	"\x05holds\x18\x01 \x03(\v2!.tessaly.logentry.v1.IssuanceHoldR\x05holds\"i\n" +
 	"\fIssuanceHold\x12\x1f\n" +

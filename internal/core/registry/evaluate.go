@@ -31,6 +31,10 @@ type Environment struct {
 	Quota  Quota
 	// HoldsIssuances makes a prefix revocation start a hold, which only EndIssuanceHold ends early.
 	HoldsIssuances bool
+	// AttemptNonce is that of nodepb.WriteRequest.
+	AttemptNonce uint64
+	// ProposedEntries has the entries that Reader.Scan may omit. It is nil if there are none.
+	ProposedEntries interface{ VisitEntries(func(*logentry.Entry)) }
 	// UpgradeError is the result of topology.RequireUpgraded for a write request: nil once every member is upgraded.
 	UpgradeError error
 	// WildcardSearch is the result of NewWildcardSearch for a request with lost revocations.
@@ -101,11 +105,13 @@ type effect struct {
 	hasRevision   bool
 	importOutcome tessalyv1.ImportOutcome
 	importStep    *tessalyv1.ImportStepResult
+	// matchedNothing is that of tessalyv1.WriteResult, for this shard.
+	matchedNothing bool
 }
 
 // Evaluate turns a request whose operations went through PrepareOperation into one entry. Each
 // operation sees the earlier ones. A rejection is a result; the error reports only a failure of reader
-// or a corrupt row. Evaluate uses only Reader.Get, and the outcome aliases the request's documents.
+// or a corrupt row. Only a prefix revocation uses Reader.Scan. The outcome aliases the request's documents.
 // laterParts are the parts of the same batch that follow request on this shard.
 func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest, laterParts ...*nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
@@ -147,7 +153,10 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 		}
 		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
 		result.TokenId, _ = getNewTokenID(operation)
-		result.WithdrawnAccount, result.EarlierWithdrawalTime = withdrawn.account, withdrawn.earlierTime
+		result.WithdrawnAccount, result.EarlierWithdrawalTime = omitZero(withdrawn.account), omitZero(withdrawn.earlierTime)
+		// A gateway of the previous release would pass one shard's answer on as that of all.
+		result.MatchedNothing = omitZero(committed.matchedNothing && e.UpgradeError == nil)
+		result.AttemptNonce = omitZero(e.AttemptNonce)
 		if committed.hasRevision {
 			result.Revision = e.Sequence
 		}
@@ -241,6 +250,15 @@ func allocateResults(count int) []*tessalyv1.WriteResult {
 		results[index] = &block[index]
 	}
 	return results
+}
+
+// omitZero returns the value of an optional field. JSON has every field without presence, even an empty one.
+func omitZero[Value comparable](value Value) *Value {
+	var zero Value
+	if value == zero {
+		return nil
+	}
+	return new(value)
 }
 
 func convertTime(unixNanos int64) *timestamppb.Timestamp {

@@ -95,9 +95,10 @@ func (r *repeatedRequest) replayResult(index int) *tessalyv1.WriteResult {
 	}
 	tokenID, _ := getNewTokenID(r.operations[index])
 	return &tessalyv1.WriteResult{
-		CommitTime: convertTime(cmp.Or(stored.GetCommitTime(), r.row.GetCommitTime())), WithdrawnAccount: stored.GetWithdrawnAccount(),
+		CommitTime: convertTime(cmp.Or(stored.GetCommitTime(), r.row.GetCommitTime())), WithdrawnAccount: omitZero(stored.GetWithdrawnAccount()),
 		Revision: stored.GetRevision(), AccountUid: stored.GetAccountUid(), TokenId: cmp.Or(stored.GetTokenId(), tokenID),
-		EarlierWithdrawalTime: stored.GetEarlierWithdrawalTime(),
+		EarlierWithdrawalTime: omitZero(stored.GetEarlierWithdrawalTime()), MatchedNothing: omitZero(stored.GetMatchedNothing()),
+		AttemptNonce: omitZero(stored.GetAttemptNonce()),
 	}
 }
 

@@ -131,6 +131,7 @@ func recordResults(row *logentry.RequestRow, request *nodepb.WriteRequest, resul
 		stored := &block[index]
 		stored.Revision, stored.AccountUid, stored.WithdrawnAccount = result.GetRevision(), result.GetAccountUid(), result.GetWithdrawnAccount()
 		stored.EarlierWithdrawalTime = result.GetEarlierWithdrawalTime()
+		stored.MatchedNothing, stored.AttemptNonce = result.GetMatchedNothing(), result.GetAttemptNonce()
 		// One permitted operation must not let a batch store the text of many refusals.
 		if stored.ErrorReason = int32(result.GetError().GetReason()); !isRefusal(result) {
 			stored.ErrorMessage, hasDecided = result.GetError().GetMessage(), true

@@ -43,6 +43,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 		}
 	}
 	committed := effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN, name: marker.GetAccount(), uid: marker.GetAccountUid()}
+	committed.matchedNothing = marker.GetAccount() == ""
 	if e.isAtOrBelowWatermark(id) {
 		return committed, nil
 	}
@@ -121,7 +122,7 @@ func (e *evaluator) revokeAccount(request *tessalyv1.RevokeAccountRequest) (effe
 	account := e.loadAccount(name)
 	account.isRevoked, account.isIssuable = true, false
 	e.putRevocation(logentry.NameKey(logentry.KindAccountRevocation, name))
-	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT, name: name, uid: account.row.GetUid()}, nil
+	return account.describeRevocation(logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT, name), nil
 }
 
 func (e *evaluator) revokeAccountTokens(request *tessalyv1.RevokeAccountTokensRequest) (effect, error) {
@@ -132,29 +133,9 @@ func (e *evaluator) revokeAccountTokens(request *tessalyv1.RevokeAccountTokensRe
 	account := e.loadAccount(name)
 	account.areTokensRevoked = true
 	e.putRevocation(logentry.NameKey(logentry.KindAccountTokensRevocation, name))
-	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT_TOKENS, name: name, uid: account.row.GetUid()}, nil
+	return account.describeRevocation(logentry.OperationType_OPERATION_TYPE_REVOKE_ACCOUNT_TOKENS, name), nil
 }
 
-func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect, error) {
-	prefix := request.GetPrefix()
-	if err := e.access.RequireOperator("revoke by prefix"); err != nil {
-		return effect{}, err
-	}
-	if err := e.checkRangeNotBlocked(PrefixRange(prefix).Overlaps); err != nil {
-		return effect{}, err
-	}
-	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
-	row := &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RequestHashes: e.listRequestHashes(prefix)}
-	e.putRow(logentry.NameKey(logentry.KindPrefixRevocation, prefix), row)
-	e.addPrefixLength(prefix)
-	e.startIssuanceHold(prefix)
-	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix}, nil
-}
-
-// addPrefixLength lists the length of a revoked prefix, without which no read finds its revocation.
-func (t *transaction) addPrefixLength(prefix string) {
-	lengths, length := t.getPrefixLengths(), uint32(len(prefix))
-	if index, found := slices.BinarySearch(lengths, length); !found {
-		t.putRow(logentry.SingletonKey(logentry.KindPrefixLengths), &logentry.PrefixLengthsRow{Lengths: slices.Insert(lengths, index, length)})
-	}
+func (a *cachedAccount) describeRevocation(operationType logentry.OperationType, name string) effect {
+	return effect{operationType: operationType, name: name, uid: a.row.GetUid(), matchedNothing: a.row == nil}
 }

@@ -1,0 +1,54 @@
+package registry
+
+import (
+	"bytes"
+	"slices"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+// revokePrefix evaluates this shard's part of one attempt.
+func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect, error) {
+	prefix := request.GetPrefix()
+	if err := e.access.RequireOperator("revoke by prefix"); err != nil {
+		return effect{}, err
+	}
+	if err := e.checkRangeNotBlocked(PrefixRange(prefix).Overlaps); err != nil {
+		return effect{}, err
+	}
+	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
+	row := &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RequestHashes: e.listRequestHashes(prefix)}
+	e.putRow(logentry.NameKey(logentry.KindPrefixRevocation, prefix), row)
+	e.addPrefixLength(prefix)
+	e.startIssuanceHold(prefix)
+	matchedNothing := !e.hasAccountUnder(prefix)
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix, matchedNothing: matchedNothing}, nil
+}
+
+// addPrefixLength lists the length of a revoked prefix, without which no read finds its revocation.
+func (t *transaction) addPrefixLength(prefix string) {
+	lengths, length := t.getPrefixLengths(), uint32(len(prefix))
+	if index, found := slices.BinarySearch(lengths, length); !found {
+		t.putRow(logentry.SingletonKey(logentry.KindPrefixLengths), &logentry.PrefixLengthsRow{Lengths: slices.Insert(lengths, index, length)})
+	}
+}
+
+// hasAccountUnder also reads the proposed entries, because a write is acknowledged before it is applied.
+func (e *evaluator) hasAccountUnder(prefix string) (found bool) {
+	start := logentry.NameKey(logentry.KindAccount, prefix)
+	visitKey := func(key, _ []byte) (more bool) {
+		if !found && bytes.HasPrefix(key, start) {
+			_, found = e.getValue(key)
+		}
+		return !found
+	}
+	if e.scanRows(start, logentry.PrefixEnd(start), visitKey); !found && e.ProposedEntries != nil {
+		e.ProposedEntries.VisitEntries(func(entry *logentry.Entry) {
+			for _, mutation := range entry.GetMutations() {
+				visitKey(mutation.GetKey(), nil)
+			}
+		})
+	}
+	return found
+}
