@@ -34,15 +34,21 @@ func (c *testCluster) openWriter(prefix string, limits client.IssueToken) *clien
 	return c.openAdminClient("a1", c.commitWrite(limits).Token)
 }
 
-// Only c1 has the low limit, and the writer uses a1.
-func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
+func (c *testCluster) setIndexMemoryLimit(limit config.ByteSize, names ...string) {
+	for _, name := range names {
+		c.reconfigureNode(name, func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
+	}
+}
+
+// Only b1 and c1 have the low limit, and the writer uses a1.
+func TestWriterCannotExhaustTheMemoryOfTheMedianGateway(t *testing.T) {
 	const limit, account = 96 * config.MiB, "bulk/tokens"
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	c.extendTimeout(longTestTimeout)
-	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = limit })
+	c.setIndexMemoryLimit(limit, "b1", "c1")
 	readRatio := func(name string) float64 { return c.readMetric(name, "tessaly_gateway_index_limit_ratio") }
 	c.waitUntil(func() error {
-		if ratio := readRatio("b1"); ratio < 5e-4 {
+		if ratio := readRatio("a1"); ratio < 5e-4 {
 			return fmt.Errorf("ratio=%f, expected that of the low limit", ratio)
 		}
 		return nil
@@ -116,20 +122,38 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	require.Less(t, readRatio("c1"), 0.25, "a snapshot loads no list of a revoked token")
 }
 
-// No write follows the change of the limit, as none need follow an election.
-func TestFullIndexIsSweptWithoutAWrite(t *testing.T) {
-	const account = "bulk/tokens"
-	c := &restoreCluster{testCluster: startCluster(t, devcluster.Options{ShardCount: 1})}
-	c.pinLeader(account, "b1")
+// fillIndex creates account with tokens that take over three quarters of the lowest index limit.
+func (c *restoreCluster) fillIndex(account string) {
 	c.commitWrite(client.CreateAccount{Name: account})
 	for batchIndex := range 60 {
 		c.writeInBulk(100, func(index int) client.Operation {
 			return client.IssueToken{Account: account, Audiences: buildLongestNames(fmt.Sprint(100*batchIndex+index), registry.MaxAudienceCount)}
 		})
 	}
+}
+
+func TestOneSmallGatewayIsReportedAndStopsNoIssuance(t *testing.T) {
+	c := &restoreCluster{testCluster: startCluster(t, devcluster.Options{ShardCount: 1})}
+	c.setIndexMemoryLimit(64*config.MiB, "c1")
+	c.fillIndex("bulk/tokens")
+	c.waitUntil(func() error {
+		status, err := c.GetNodeStatus(c.ctx, "c1")
+		if problems := strings.Join(status.GetProblems(), "; "); err == nil && !strings.Contains(problems, "index_memory_limit=64MiB") {
+			return fmt.Errorf("problems=%q, expected the limit", problems)
+		}
+		return err
+	})
+}
+
+// No write follows the change of the limit, as none need follow an election.
+func TestFullIndexIsSweptWithoutAWrite(t *testing.T) {
+	const account = "bulk/tokens"
+	c := &restoreCluster{testCluster: startCluster(t, devcluster.Options{ShardCount: 1})}
+	c.pinLeader(account, "b1")
+	c.fillIndex(account)
 	c.commitWrite(client.DeleteAccount{Name: account})
 	c.pinLeader(account, "a1")
-	c.reconfigureNode("c1", func(node *config.Node) { node.Gateway.IndexMemoryLimit = 64 * config.MiB })
+	c.setIndexMemoryLimit(64*config.MiB, "b1", "c1")
 	c.waitUntil(func() error {
 		if tokenCount := c.readMetric("a1", "tessaly_gateway_index_tokens"); tokenCount > 0 {
 			return fmt.Errorf("token_count=%.0f, expected the sweep of the deleted account", tokenCount)

@@ -18,6 +18,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/readiness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
@@ -50,6 +51,8 @@ type Options struct {
 	LocalStore LocalStore
 	// Multiplexer runs the replies to writes. It may be nil.
 	Multiplexer *transport.Multiplexer
+	// IndexMemoryLimit is this gateway's own limit in bytes, or zero.
+	IndexMemoryLimit int64
 
 	// TrustSameHostCallers accepts send times from callers that do not prove that they run on another kernel, so that
 	// they get the lease path. It is off because a hypervisor pause may stop their clock together with the gateway's.
@@ -75,6 +78,7 @@ type Gateway struct {
 
 	metrics      *metrics
 	health       *healthPublisher
+	readiness    readiness.Tracker
 	writeWorkers workerPool
 	accessCache  accessCache
 	// digestScanSlot has an element while a digestPass scans an index.
@@ -217,11 +221,17 @@ func (g *Gateway) tick() {
 	g.pauses.recordTick(g.stampWrite(0))
 	g.releaseRevokedLists()
 
-	isReady := true
+	counts := readiness.ShardCounts{Total: uint32(len(g.getShards()))}
 	for _, ticked := range g.getShards() {
-		isReady = ticked.tick(now) && isReady
+		if ticked.tick(now) {
+			counts.Served++
+		} else if leader := ticked.leader.Load(); leader != nil && leader.session.isResponsive() {
+			counts.Loading++
+		}
 		ticked.backlog.tick(now.Monotonic)
 	}
+	g.readiness.RecordCounts(now.Monotonic, counts)
+	isReady, _ := g.readiness.GetState()
 	g.publishHealth(isReady)
 }
 

@@ -50,7 +50,7 @@ func newMetrics(gateway *Gateway) *metrics {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("concurrency_limit", "Writes and reads that may run at once. It falls while the CPUs are saturated.")),
 		gateway.admission.cpu.GetLimit)
-	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("index_limit_ratio", "The fullest shard's use of its part of the smallest gateway.index_memory_limit.")),
+	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("index_limit_ratio", "The fullest shard's use of its part of the median or own gateway.index_memory_limit.")),
 		gateway.measureIndexLimitRatio)
 
 	checks := factory.NewCounterVec(prometheus.CounterOpts(describe("checks_total", "Checks by result.")), []string{"result"})

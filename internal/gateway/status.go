@@ -12,8 +12,14 @@ type Status struct {
 	ShardLeaders []uint64
 }
 
-// IsReady returns Status.Ready at a small part of the cost of Status.
+// IsReady reports whether a load balancer should use the gateway. See package readiness.
 func (g *Gateway) IsReady() bool {
+	isReady, _ := g.readiness.GetState()
+	return isReady || g.ServesEveryShard() // The state is as old as the last tick.
+}
+
+// ServesEveryShard returns Status.Ready at a small part of the cost of Status.
+func (g *Gateway) ServesEveryShard() bool {
 	shards, now := g.getShards(), g.readClocks()
 	isReady := len(shards) > 0
 	for _, described := range shards {
@@ -27,7 +33,7 @@ func (g *Gateway) IsReady() bool {
 // Status returns the gateway's current status.
 func (g *Gateway) Status() Status {
 	shards, now := g.getShards(), g.readClocks()
-	status := Status{Ready: g.IsReady(), ShardLeaders: make([]uint64, len(shards))}
+	status := Status{Ready: g.ServesEveryShard(), ShardLeaders: make([]uint64, len(shards))}
 	for number, described := range shards {
 		if leader := described.leader.Load(); leader != nil {
 			status.ShardLeaders[number] = leader.session.storeID

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -40,7 +39,8 @@ func (n *node) newAdapterServices() *adapter.Services {
 func (n *node) newHTTPServer() (*http.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
-	mux.HandleFunc("GET /readyz", n.handleReadiness)
+	mux.HandleFunc("GET /readyz", n.newReadinessHandler(n.listReadinessProblems))
+	mux.HandleFunc("GET /readyz/gateway", n.newReadinessHandler(n.listGatewayProblems))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	if n.config.Testing.FaultInjection {
 		// Benchmarks compare the protocol adapters with this handler.
@@ -61,12 +61,4 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	return server, errors.Join(applyHeaderTimeoutToHTTP2(server), n.newAdapterServices().RegisterHTTP(server, mux))
-}
-
-func (n *node) handleReadiness(response http.ResponseWriter, _ *http.Request) {
-	if problems := n.listReadinessProblems(); len(problems) > 0 {
-		http.Error(response, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(response, "ok")
 }

@@ -57,6 +57,8 @@ type node struct {
 	connections                              *connlimit.Limiter
 
 	stopping atomic.Bool
+	// hasVotedInAllGroups is set once after each start. See listReadinessProblems.
+	hasVotedInAllGroups atomic.Bool
 	// stopCause receives the failure, or nil, with which the shutdown begins.
 	stopCause chan error
 	// closers release the node's resources in reverse order.
@@ -203,6 +205,7 @@ func (n *node) createGateway() error {
 	if n.store != nil {
 		options.LocalStore = n.store
 	}
+	options.IndexMemoryLimit = int64(n.self.IndexMemoryLimit)
 	n.gateway = gateway.New(options)
 	return nil
 }

@@ -1,182 +1,80 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"slices"
-	"strconv"
+	"net/http"
 	"strings"
-	"time"
 
-	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/cluster/placement"
-	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/store"
 )
 
-// maxHealthyApplyLag exceeds the write stalls of a busy state database.
-const maxHealthyApplyLag = 2 * time.Second
-
-// readinessLogInterval is how often the node looks for a change of its problems to log.
-const readinessLogInterval = time.Second
-
-// listReadinessProblems returns why callers should avoid this node. A node with a gateway is ready when
-// that gateway is fresh, whatever the state of its own store, because the other stores can serve it.
-func (n *node) listReadinessProblems() []string {
+// listServingProblems returns why callers should avoid this node. A gateway serves whatever the state of its own store,
+// because the other stores can supply it.
+func (n *node) listServingProblems() []string {
 	if problem := n.findMembershipProblem(); problem != "" {
 		return []string{problem}
 	}
-	if n.gateway == nil {
-		return n.listStoreProblems()
+	if n.gateway != nil {
+		if !n.gateway.IsReady() {
+			return []string{unservedShardProblem}
+		}
+		return nil
 	}
-	if !n.gateway.IsReady() {
-		return []string{"the gateway has not loaded every shard, or cannot prove that it is fresh"}
+	if problems := n.listDiskProblems(); len(problems) > 0 {
+		return problems
+	}
+	if !n.isInContactWithAnyLeader() {
+		return n.listReplicaProblems(n.classifyReplicas())
 	}
 	return nil
 }
 
-// listProblems returns everything that an operator should know, readiness problems included.
-func (n *node) listProblems() []string {
-	problems := n.listReadinessProblems()
-	if n.gateway != nil && n.findMembershipProblem() == "" {
-		problems = append(problems, n.listStoreProblems()...)
-	}
-	problems = append(problems, n.listHistoryProblems()...)
-	if n.store != nil && n.store.MeasureApplyLag() > maxHealthyApplyLag {
-		problems = append(problems, fmt.Sprintf("the state database is over %s behind the log", maxHealthyApplyLag))
-	}
-	if n.store != nil {
-		if shards := n.store.ListUnarchivedShards(); len(shards) > 0 {
-			problems = append(problems, fmt.Sprintf("no vault copy has archived the writes of shards %v within %s; see 'tessaly vault status'", shards, store.MaxArchiveDelay))
+// isInContactWithAnyLeader is also true for a store without replicas.
+func (n *node) isInContactWithAnyLeader() bool {
+	hasReplica := false
+	for group := range placement.ListGroups(n.topology.Get()) {
+		if replica := n.host.Replica(uint32(group)); replica != nil {
+			if hasReplica = true; replica.Status().LeaderID != 0 {
+				return true
+			}
 		}
 	}
-	if n.store != nil && n.isLowOnSpace() {
-		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))
+	return !hasReplica
+}
+
+// listGatewayProblems gives the answer of /readyz/gateway, which is for load balancers.
+func (n *node) listGatewayProblems() []string {
+	if n.gateway == nil {
+		return []string{"the node has no gateway role"}
 	}
-	if n.credentials.Status().ReloadFailed {
-		problems = append(problems, "the TLS files are invalid, so the previous ones are in effect and a restart would fail; see the node's log")
+	return n.listServingProblems()
+}
+
+// listReadinessProblems gives the answer of /readyz, which is for rolling restarts. It also waits until the store votes in
+// all of its groups, but only once: a later fault of one shard or peer must not make every node unready.
+func (n *node) listReadinessProblems() []string {
+	problems := n.listServingProblems()
+	if len(problems) > 0 || n.store == nil || n.hasVotedInAllGroups.Load() {
+		return problems
 	}
-	if bounds := n.monitor.GetMajority().Read(); bounds.Earliest != bounds.Latest {
-		problems = append(problems, "the zones' clocks do not establish the time, so checks of tokens that expire between their times are refused")
-	} else if n.monitor.GetMajority().MeasureOffset().Abs() > clock.MaxSkew {
-		problems = append(problems, fmt.Sprintf("the wall clock differs from the majority's by more than %s", clock.MaxSkew))
+	replicas := n.classifyReplicas()
+	replicas.leaderless = nil
+	if problems = append(n.listDiskProblems(), n.listReplicaProblems(replicas)...); len(problems) == 0 {
+		n.hasVotedInAllGroups.Store(true)
 	}
 	return problems
 }
 
-func (n *node) findMembershipProblem() string {
-	_, isMember := n.topology.NodeByName(n.self.Name)
-	switch {
-	case n.stopping.Load():
-		return "the node is stopping"
-	case n.topology.Get() == nil:
-		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap', and to replace a lost one, 'tessaly recovery rebuild'"
-	case !isMember:
-		return fmt.Sprintf("the node is not a member; run 'tessaly cluster add-node %s --address %s'", n.self.Name, n.self.NodeAddress)
-	}
-	return ""
-}
-
-func (n *node) listStoreProblems() []string {
-	if n.store == nil {
-		return nil
-	}
-	if err := n.placement.CheckNotReplaced(); err != nil {
-		return []string{apierror.ToProto(err).GetMessage()}
-	}
-	if _, found := n.topology.NodeByStoreID(n.self.StoreId); !found {
-		return []string{"the store has a new data directory, and waits for the metadata group to admit it"}
-	}
-	var problems []string
-	if n.host.Status().DiskStalled {
-		problems = append(problems, "the disk is stalled")
-	}
-	return append(problems, n.listReplicaProblems()...)
-}
-
-// listReplicaProblems examines the groups whose placement includes this store.
-func (n *node) listReplicaProblems() []string {
-	var recovering, diverged, unverified, behind, leaderless, joining []int
-	var awaited []uint64
-	for group, placed := range placement.ListGroups(n.topology.Get()) {
-		if !slices.Contains(placed.StoreIds, n.self.StoreId) {
-			continue
-		}
-		if placed.Recovery != nil {
-			recovering = append(recovering, group)
-			continue
-		}
-		replica := n.host.Replica(uint32(group))
-		if replica == nil {
-			joining = append(joining, group)
-			continue
-		}
-		switch status := replica.Status(); {
-		case status.Diverged || n.store.IsOffChain(uint32(group)):
-			diverged = append(diverged, group)
-		case !status.Verified:
-			unverified, awaited = append(unverified, group), append(awaited, status.AwaitedStores...)
-		case !status.Configuration.HasVoter(n.self.StoreId):
-			joining = append(joining, group)
-		case status.Recovering:
-			behind = append(behind, group)
-		case status.LeaderID == 0:
-			leaderless = append(leaderless, group)
-		}
-	}
-	var problems []string
-	if len(recovering) > 0 {
-		problems = append(problems, fmt.Sprintf("%s: being recovered; see 'tessaly recovery status'", describeGroups(recovering)))
-	}
-	if len(diverged) > 0 {
-		problems = append(problems, describeGroups(diverged)+": the replica's history differs from the other voters', which have lost acknowledged writes; see 'Divergent replica' in the runbook")
-	}
-	if len(behind) > 0 {
-		problems = append(problems, describeGroups(behind)+": the log lacks entries that another voter has reported")
-	}
-	if len(unverified) > 0 {
-		names := slices.Compact(placement.NameStores(n.topology, awaited))
-		problems = append(problems, fmt.Sprintf("%s: waiting for stores %v to confirm that this disk is not an older copy", describeGroups(unverified), names))
-	}
-	if len(joining) > 0 {
-		problems = append(problems, describeGroups(joining)+": the store is still joining")
-	}
-	if len(leaderless) > 0 {
-		problems = append(problems, describeGroups(leaderless)+": no reachable leader")
-	}
-	return problems
-}
-
-// describeGroups names Raft groups as the SHARD column of 'tessaly cluster status' does.
-func describeGroups(groups []int) string {
-	names := make([]string, len(groups))
-	for index, group := range groups {
-		if names[index] = strconv.Itoa(group - 1); uint32(group) == placement.MetadataGroup {
-			names[index] = "metadata"
-		}
-	}
-	return fmt.Sprintf("shards %v", names)
-}
-
-// logReadiness logs each change of the node's problems until ctx ends.
-func (n *node) logReadiness(ctx context.Context) {
-	ticker := time.NewTicker(readinessLogInterval)
-	defer ticker.Stop()
-	var logged []string
-	for isFirst := true; ; isFirst = false {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		problems := n.listProblems()
-		switch {
-		case n.stopping.Load() || !isFirst && slices.Equal(problems, logged):
-		case len(problems) == 0:
-			n.logger.Info("healthy")
+// newReadinessHandler answers 503 with the problems. The body of a 200 is "ok" only if the gateway serves every shard.
+func (n *node) newReadinessHandler(listProblems func() []string) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		switch problems := listProblems(); {
+		case len(problems) > 0:
+			http.Error(response, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
+		case n.gateway != nil && !n.gateway.ServesEveryShard():
+			fmt.Fprintln(response, "degraded:", unservedShardProblem)
 		default:
-			n.logger.Warn("not healthy", "problems", strings.Join(problems, "; "))
+			fmt.Fprintln(response, "ok")
 		}
-		logged = problems
 	}
 }

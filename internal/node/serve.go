@@ -75,7 +75,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		return err
 	}
 	nodeServer, publicServer := n.newNodeServer(), n.newPublicServer()
-	drainer := newDrainer(func() bool { return len(n.listReadinessProblems()) == 0 }, publicServer, httpServer)
+	drainer := newDrainer(func() bool { return len(n.listServingProblems()) == 0 }, publicServer, httpServer)
 	failures := make(chan error, 1)
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 

@@ -1563,9 +1563,12 @@ func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
 type ReportIndexUsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Keyed by shard.
-	Usages        map[uint32]*IndexUsage `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usages      map[uint32]*IndexUsage `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	GatewayName string                 `protobuf:"bytes,2,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
+	// The number of shards whose checks the gateway answers.
+	ServedShardCount uint32 `protobuf:"varint,3,opt,name=served_shard_count,json=servedShardCount,proto3" json:"served_shard_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReportIndexUsageRequest) Reset() {
@@ -1605,10 +1608,26 @@ func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
 	return nil
 }
 
+func (x *ReportIndexUsageRequest) GetGatewayName() string {
+	if x != nil {
+		return x.GatewayName
+	}
+	return ""
+}
+
+func (x *ReportIndexUsageRequest) GetServedShardCount() uint32 {
+	if x != nil {
+		return x.ServedShardCount
+	}
+	return 0
+}
+
 type ReportIndexUsageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The median of the gateways' recent served_shard_count, or zero.
+	MedianServedShardCount uint32 `protobuf:"varint,1,opt,name=median_served_shard_count,json=medianServedShardCount,proto3" json:"median_served_shard_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReportIndexUsageResponse) Reset() {
@@ -1639,6 +1658,13 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
 	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
+	if x != nil {
+		return x.MedianServedShardCount
+	}
+	return 0
 }
 
 type SnapshotRequest struct {
@@ -3101,13 +3127,16 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\fSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x15\n" +
-	"\x13ReportDebtsResponse\"\xbf\x01\n" +
+	"\x13ReportDebtsResponse\"\x90\x02\n" +
 	"\x17ReportIndexUsageRequest\x12L\n" +
-	"\x06usages\x18\x01 \x03(\v24.tessaly.node.v1.ReportIndexUsageRequest.UsagesEntryR\x06usages\x1aV\n" +
+	"\x06usages\x18\x01 \x03(\v24.tessaly.node.v1.ReportIndexUsageRequest.UsagesEntryR\x06usages\x12!\n" +
+	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12,\n" +
+	"\x12served_shard_count\x18\x03 \x01(\rR\x10servedShardCount\x1aV\n" +
 	"\vUsagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\x05value:\x028\x01\"\x1a\n" +
-	"\x18ReportIndexUsageResponse\"W\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\x05value:\x028\x01\"U\n" +
+	"\x18ReportIndexUsageResponse\x129\n" +
+	"\x19median_served_shard_count\x18\x01 \x01(\rR\x16medianServedShardCount\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x86\x02\n" +

@@ -106,7 +106,8 @@ func (s *shardService) ReportIndexUsage(_ context.Context, request *nodepb.Repor
 			running.mutex.Unlock()
 		}
 	}
-	return &nodepb.ReportIndexUsageResponse{}, nil
+	median := s.gatewayReports.RecordReport(now, request.GetGatewayName(), request.GetServedShardCount())
+	return &nodepb.ReportIndexUsageResponse{MedianServedShardCount: median}, nil
 }
 
 // observeIndexUsage starts or extends the early sweep if a measurement is near the limit. Followers track that too, so

@@ -12,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/admission/fanout"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/readiness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -26,7 +27,8 @@ const writeReplyInterval = 500 * time.Microsecond
 // shardService serves gateways. shard.proto states the contract of each method.
 type shardService struct {
 	nodepb.UnimplementedShardServiceServer
-	store *Store
+	store          *Store
+	gatewayReports readiness.Reports
 }
 
 // StartWrite is ShardService.Write for a gateway in this process. It does not wait, and calls done once. done must

@@ -10,7 +10,7 @@ import (
 
 // IndexCapacity is one shard's part of the gateways' memory. The zero value is unlimited. See journal/quotas.md.
 type IndexCapacity struct {
-	// LimitBytes follows from the smallest gateway.
+	// LimitBytes follows from the median gateway.
 	LimitBytes int64
 	// UsedBytes is what a gateway has measured, plus EstimateIndexBytes of all later mutations.
 	UsedBytes int64
@@ -153,7 +153,8 @@ func (e *evaluator) checkIndexCapacity() error {
 	// A principal may take as much as it leaves to the others, so the largest consumer is refused first.
 	if quota.Index.IsNearLimit() && recentBytes >= quota.Index.LimitBytes-quota.Index.UsedBytes {
 		return apierror.New(reasonLimitExceeded,
-			"the shard uses %d of the %d bytes that gateway.index_memory_limit allows it, and principal=%q has recently added up to %d; revoke or delete records",
+			"the shard uses %d of the %d bytes that the median gateway.index_memory_limit allows it, and principal=%q has recently added "+
+				"up to %d; revoke or delete records, or give the gateways more memory",
 			quota.Index.UsedBytes, quota.Index.LimitBytes, e.access.principalName, recentBytes)
 	}
 	return nil

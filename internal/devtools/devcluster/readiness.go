@@ -43,7 +43,7 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 	})
 }
 
-// WaitUntilReady returns once the named nodes are ready. Without names it waits for every running node.
+// WaitUntilReady returns once the named nodes are ready, and serve every shard. Without names it waits for every running node.
 func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 	if len(names) == 0 {
 		names = c.listRunningNames()
@@ -63,7 +63,7 @@ func (c *Cluster) checkReady(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
-		if statusCode != http.StatusOK {
+		if statusCode != http.StatusOK || strings.HasPrefix(body, "degraded") {
 			return fmt.Errorf("node=%s is not ready: %s", name, strings.TrimSpace(body))
 		}
 	}
