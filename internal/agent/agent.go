@@ -6,7 +6,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,10 +53,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer registryClient.Close()
 	checks := &checkService{client: registryClient}
-	if err = checks.probe(ctx); err == nil || client.ReasonOf(err) == client.ReasonUnavailable && options.Client.AdminToken == "" {
-		err = cmp.Or(checkOwnPermissions(ctx, registryClient, options.Client), err)
-	}
-	if client.ReasonOf(err) == client.ReasonUnavailable {
+	if err = checks.probe(ctx); client.ReasonOf(err) == client.ReasonUnavailable {
 		options.Logger.Warn("no gateway answers yet", "error", err)
 	} else if err != nil {
 		return err

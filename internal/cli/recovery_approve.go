@@ -109,11 +109,8 @@ func sendTransfers(ctx context.Context, app *application, client *vaultClient, t
 
 // compareOffers orders the states that two copies have for a waiting shard. Sequences are comparable only within an epoch.
 func compareOffers(left, right *vaultv1.WaitingShard) int {
-	order := cmp.Or(cmp.Compare(left.GetStateEpoch(), right.GetStateEpoch()), cmp.Compare(left.Sequence, right.Sequence))
-	if left.StateEpoch == nil || right.StateEpoch == nil {
-		order = left.CommitTime.AsTime().Compare(right.CommitTime.AsTime())
-	}
-	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), order)
+	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), cmp.Compare(left.GetStateEpoch(), right.GetStateEpoch()),
+		cmp.Compare(left.Sequence, right.Sequence))
 }
 
 // planTransfers returns the waiting shards in ascending order. A copy that does not answer is reported and left out.

@@ -5,15 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
-
-// unimplementedRetryInterval is the wait before a store of the first release is asked for a ProbeLogs call again.
-const unimplementedRetryInterval = time.Second
 
 // probeStream is a session's ProbeLogs call. It is always open, because a failover leaves no time for a handshake.
 type probeStream struct {
@@ -48,14 +42,11 @@ func (p *probeStream) send(request *nodepb.LogProbeRequest) {
 // run keeps a call open until ctx ends.
 func (p *probeStream) run(ctx context.Context) {
 	for !p.isLocal() {
-		interval := reconnectInterval
-		if status.Code(p.receiveResponses(ctx)) == codes.Unimplemented {
-			interval = unimplementedRetryInterval
-		}
+		_ = p.receiveResponses(ctx) // The session reports an unreachable store.
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-time.After(reconnectInterval):
 		}
 	}
 }

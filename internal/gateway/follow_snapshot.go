@@ -170,7 +170,7 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 	}
 	for ; err == nil; chunk, err = stream.Recv() {
 		watchdog.Reset(snapshotChunkTimeout)
-		if err := visitRows(chunk, applyRow); err != nil {
+		if err := logentry.UnpackRows(chunk.GetPackedRows(), applyRow); err != nil {
 			return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 		}
 	}
@@ -179,13 +179,4 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 	}
 	loaded.FinishSnapshot()
 	return position, nil
-}
-
-func visitRows(chunk *nodepb.SnapshotChunk, visit func(key, value []byte) error) error {
-	for _, row := range chunk.GetRows() {
-		if err := visit(row.GetKey(), row.GetValue()); err != nil {
-			return err
-		}
-	}
-	return logentry.UnpackRows(chunk.GetPackedRows(), visit)
 }

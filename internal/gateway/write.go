@@ -243,7 +243,7 @@ func (c *writeCall) prepareParts() (err error) {
 func (c *writeCall) chargeRevocations() error {
 	if !c.isCharged {
 		requestID := c.requestID
-		if len(encodeUnresolvedSecrets(c.secrets)) > 0 && c.gateway.checkWildcardsEnforced() == nil {
+		if len(encodeUnresolvedSecrets(c.secrets)) > 0 {
 			// Each attempt searches the index and writes ahead of the request, so none is free, unless an upgrade makes all of them fail.
 			requestID = requestid.Generate()
 		}

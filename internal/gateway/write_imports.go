@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 )
@@ -22,7 +20,7 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 	if err := access.RequireOperator("import tokens"); err != nil {
 		return nil, g.metrics.denials.recordError(principal.GetName(), err)
 	}
-	if err := cmp.Or(registry.ValidateImport(request), g.checkFormatLevel(logentry.AliasFormatLevel)); err != nil {
+	if err := registry.ValidateImport(request); err != nil {
 		return nil, err
 	}
 	if err := g.checkConnectionAge(ctx, arrival); err != nil {
@@ -38,17 +36,6 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 		return nil, err
 	}
 	return &tessalyv1.ImportTokensResponse{Results: batch.results}, nil
-}
-
-// checkFormatLevel refuses a write of rows that some member would misapply.
-func (g *Gateway) checkFormatLevel(level uint32) error {
-	for _, node := range g.options.Topology.Get().GetNodes() {
-		if node.GetFormatLevel() < level {
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
-				"node=%q has format_level=%d, expected at least %d; upgrade or remove it first", node.GetName(), node.GetFormatLevel(), level)
-		}
-	}
-	return nil
 }
 
 // importBatch is the state of one ImportTokens call. tokens, ids, aliasEpochs and results have the same indexes.

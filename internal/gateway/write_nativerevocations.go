@@ -8,10 +8,8 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // maxWildcardRowsPerRound bounds the wildcard IDs times shards that one request has in progress. They have a revocation's priority,
@@ -135,7 +133,7 @@ func (c *writeCall) findNativeTokens(secrets []*secretRevocation) (ids []token.I
 func (c *writeCall) revokeWildcardIDs(secrets []*secretRevocation) {
 	ctx, cancel := shortenTimeout(c.ctx)
 	defer cancel()
-	err := c.gateway.checkWildcardsEnforced()
+	var err error
 	for round := range slices.Chunk(secrets, maxWildcardRowsPerRound/max(len(c.gateway.getShards()), 1)) {
 		if err == nil {
 			err = c.sendWildcardIDs(ctx, listDigests(round))
@@ -156,16 +154,6 @@ func (c *writeCall) sendWildcardIDs(ctx context.Context, digests []token.Digest)
 		err = cmp.Or(err, apierror.FromProto(result.GetError()))
 	}
 	return err
-}
-
-// checkWildcardsEnforced fails while a store of an earlier release could lead a shard.
-func (g *Gateway) checkWildcardsEnforced() error {
-	if store := topology.FindStoreBelowFormatLevel(g.options.Topology.Get(), logentry.WildcardFormatLevel); store != nil {
-		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-			"store=%q has format_level=%d, expected at least %d, and could still issue or restore a native token with this SHA-256; upgrade or remove it",
-			store.GetName(), store.GetFormatLevel(), logentry.WildcardFormatLevel)
-	}
-	return nil
 }
 
 func listDigests(revocations []*secretRevocation) []token.Digest {

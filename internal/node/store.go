@@ -11,18 +11,13 @@ import (
 
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // archiveCopyCount vault copies must have an entry before a store may discard it.
 const archiveCopyCount = 2
-
-// sealFormatLevel is the first logentry.FormatLevel whose nodes refuse a recovery without the witness of a seal. Any node may run one.
-const sealFormatLevel = 3
 
 func (n *node) openStore() (err error) {
 	if !n.config.HasRole(config.RoleStore) {
@@ -77,10 +72,6 @@ func (n *node) buildStoreOptions() store.Options {
 			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
 			CanLead:          n.canLead,
 			IsStopping:       n.stopping.Load,
-			AllowsSeals:      func() bool { return topology.ComputeFormatLevel(n.topology.Get()) >= sealFormatLevel },
-			AreAllUpgraded: func() bool {
-				return topology.FindStoreBelowFormatLevel(n.topology.Get(), logentry.ProcessIDFormatLevel) == nil
-			},
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,
 			RetainedLogBytes: int64(n.config.Raft.RetainedLogSize),
 			SegmentSize:      int64(n.config.Raft.SegmentSize),

@@ -11,7 +11,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/pacing"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
@@ -84,8 +83,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
 				environment.UpgradeError = topology.RequireUpgraded(s.options.Topology.Get())
-				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil &&
-					topology.ComputeFormatLevel(s.options.Topology.Get()) >= logentry.IssuanceHoldFormatLevel
+				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
 				if errors.Is(err, registry.ErrIssuanceHeld) {
 					return registry.Outcome{}, status.Error(codes.Unavailable, err.Error())

@@ -76,7 +76,7 @@ type historyUsage struct {
 	isFillingVault bool
 }
 
-// computeTokenGroup returns logentry.Entry.TokenGroup. It is zero for a certificate, and if an earlier release's gateway omits the account.
+// computeTokenGroup returns logentry.Entry.TokenGroup. It is zero for a certificate.
 func computeTokenGroup(principal *nodepb.Principal) uint64 {
 	if principal.GetAccount() == "" {
 		return 0

@@ -43,8 +43,8 @@ type EpochStart struct {
 // ArchivedState is a vault copy's offer.
 type ArchivedState struct {
 	Copy string
-	// Epoch is that of Position. It is nil if the copy has an earlier release.
-	Epoch *uint64
+	// Epoch is that of Position.
+	Epoch uint64
 	// Position is nil if the copy has no state. Head is the newest position that it knows.
 	Position, Head *logentry.Position
 	// Rows yields the rows at Position in key order. It is used only if the store has nothing as new.
@@ -103,10 +103,8 @@ func (b *epochBuilder) installNewestState() error {
 	if err != nil {
 		return err
 	}
-	switch isArchivedNewer, err := b.Archived.isNewerThan(own.GetEpoch(), b.own); {
-	case err != nil:
-		return err
-	case isArchivedNewer:
+	switch {
+	case b.Archived.isNewerThan(own.GetEpoch(), b.own):
 		return b.installArchivedState(own)
 	case b.own.last.GetSequence() == 0:
 		return ErrNoSurvivingState
@@ -134,17 +132,14 @@ func (b *epochBuilder) describeOwnHistory() (*logentry.HistoryEnd, error) {
 
 // isNewerThan compares the offer, which may be nil, with a log of ownEpoch. The epochs decide first, because an earlier
 // release may have started one below the sequences of an abandoned one.
-func (a *ArchivedState) isNewerThan(ownEpoch uint64, own *survivingLog) (bool, error) {
+func (a *ArchivedState) isNewerThan(ownEpoch uint64, own *survivingLog) bool {
 	switch position := a.getPosition(); {
 	case position == nil:
-		return false, nil
-	case a.Epoch != nil && *a.Epoch != ownEpoch:
-		return *a.Epoch > ownEpoch, nil
-	case a.Epoch == nil && (position.GetSequence() > own.committed.GetSequence()) != (position.GetCommitTime() > own.committed.GetCommitTime()):
-		return false, fmt.Errorf("copy=%s has sequence=%d commit_time=%d, and the store sequence=%d commit_time=%d, so their histories differ; upgrade that copy, or approve with another",
-			a.Copy, position.GetSequence(), position.GetCommitTime(), own.committed.GetSequence(), own.committed.GetCommitTime())
+		return false
+	case a.Epoch != ownEpoch:
+		return a.Epoch > ownEpoch
 	default:
-		return !own.includes(position), nil
+		return !own.includes(position)
 	}
 }
 
@@ -308,7 +303,7 @@ func (b *epochBuilder) installArchivedState(own *logentry.HistoryEnd) (err error
 	if err != nil {
 		return err
 	}
-	if epoch := b.Archived.Epoch; epoch != nil && *epoch == own.GetEpoch() {
+	if epoch := b.Archived.Epoch; epoch == own.GetEpoch() {
 		if _, err := b.recordDivergence(own); err != nil {
 			return err
 		}

@@ -35,14 +35,8 @@ func TestEpochStartsAboveEpochsThatItsSourceHasMissed(t *testing.T) {
 // An earlier release started epoch 3 below the sequences of the abandoned epoch 2.
 func TestLaterEpochIsNewerWhateverItsSequences(t *testing.T) {
 	abandoned, current := &logentry.Position{Sequence: 2 << 32, CommitTime: 20}, &logentry.Position{Sequence: 1 << 32, CommitTime: 30}
-	isNewer, err := (&ArchivedState{Epoch: new(uint64(2)), Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current})
-	require.NoError(t, err)
-	require.False(t, isNewer)
-	isNewer, err = (&ArchivedState{Epoch: new(uint64(3)), Position: current}).isNewerThan(2, &survivingLog{committed: abandoned, last: abandoned})
-	require.NoError(t, err)
-	require.True(t, isNewer)
-	_, err = (&ArchivedState{Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current})
-	require.ErrorContains(t, err, "upgrade that copy")
+	require.False(t, (&ArchivedState{Epoch: 2, Position: abandoned}).isNewerThan(3, &survivingLog{committed: current, last: current}))
+	require.True(t, (&ArchivedState{Epoch: 3, Position: current}).isNewerThan(2, &survivingLog{committed: abandoned, last: abandoned}))
 }
 
 func TestEpochStartsAfterLostEntriesThatWereAheadOfTheClocks(t *testing.T) {

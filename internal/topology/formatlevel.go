@@ -35,12 +35,7 @@ func ComputeFormatLevel(current *nodepb.Topology) (level uint32) {
 	return level
 }
 
-// FindStoreBelowFormatLevel returns nil if every store has reached level.
-func FindStoreBelowFormatLevel(current *nodepb.Topology, level uint32) *nodepb.Node {
-	for _, node := range current.GetNodes() {
-		if node.GetStoreId() != 0 && node.GetFormatLevel() < level {
-			return node
-		}
-	}
-	return nil
+// ComputeRequiredFormatLevel returns the lowest format level that a node must have to join or to connect.
+func ComputeRequiredFormatLevel(current *nodepb.Topology) uint32 {
+	return max(ComputeFormatLevel(current), logentry.MinPeerFormatLevel)
 }

@@ -33,8 +33,7 @@ func (m *Monitor) applyAgreement(majority clock.Interval, wallOrigins map[string
 			span, common = span.Span(origin), common.Intersect(origin)
 		}
 	}
-	// The first agreement of an upgraded cluster is the median that it has followed so far.
-	isUnanimous := time.Duration(common.Earliest-common.Latest) <= clock.MaxSkew || !isKnown && m.hasStoreOfEarlierRelease()
+	isUnanimous := time.Duration(common.Earliest-common.Latest) <= clock.MaxSkew
 	if isUnanimous && reachableZoneCount >= minAgreeingZones {
 		if majority.GetWidth() <= clock.MaxSkew {
 			m.agreement.Store(&agreement{majority.GetMiddle(), now})
@@ -75,15 +74,6 @@ func (m *Monitor) followAgreement(agreed, target clock.Interval, now time.Durati
 	} else if agreed.GetWidth() <= clock.MaxSkew {
 		m.agreement.Store(&agreement{agreed.GetMiddle(), now})
 	}
-}
-
-func (m *Monitor) hasStoreOfEarlierRelease() bool {
-	for _, peer := range m.peers {
-		if peer.Report != nil && peer.clockSample.isEarlierRelease {
-			return true
-		}
-	}
-	return false
 }
 
 // collectAgreedOrigins returns the agreements of the reachable stores by zone. That of a gateway counts only in place of its zone's stores.

@@ -23,8 +23,6 @@ type clockSample struct {
 	estimatedOrigin clock.Interval
 	// agreedOrigin is the store's agreement, or zero.
 	agreedOrigin clock.Interval
-	// isEarlierRelease is set if the store keeps no agreement.
-	isEarlierRelease bool
 }
 
 // observe keeps the precision of the earlier sample, unless the new one contradicts it.
@@ -32,7 +30,7 @@ func (s *clockSample) observe(report *nodepb.ProbeResponse, sent, received time.
 	if report.Node.GetStoreId() == 0 {
 		return
 	}
-	next := clockSample{zone: report.Node.Zone, takenAt: received, isEarlierRelease: report.AgreedTime == 0}
+	next := clockSample{zone: report.Node.Zone, takenAt: received}
 	next.wallOrigin = clock.Interval{Earliest: report.WallTime - int64(received), Latest: report.WallTime - int64(sent)}
 	if previous := s.getWallOrigin(received); s.zone != "" && previous.Overlaps(next.wallOrigin) {
 		next.wallOrigin = next.wallOrigin.Intersect(previous)

@@ -64,6 +64,8 @@ func TestMajorityTime(t *testing.T) {
 					continue
 				}
 				report := &nodepb.ProbeResponse{Node: &nodepb.Node{Zone: probe.name[:1], StoreId: 2}, WallTime: time.Now().Add(probe.offset).UnixNano()}
+				// The zones agreed on the true time before their clocks were stepped.
+				report.AgreedTime = time.Now().UnixNano()
 				if probe.estimate != nil {
 					report.EarliestTime = time.Now().Add(*probe.estimate - time.Second).UnixNano()
 					report.LatestTime = report.EarliestTime + int64(2*time.Second)

@@ -7,7 +7,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
 )
@@ -48,15 +47,14 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 	return next, nil
 }
 
-// checkFormatLevel refuses a node that would misread the imported tokens that the cluster may have, and a store that would
-// ignore its revocations by SHA-256, or whose Raft calls the others would refuse.
+// checkFormatLevel refuses a new or changed member below the level that the cluster requires. An unchanged member may have
+// been down since an earlier release.
 func checkFormatLevel(current, next *nodepb.Topology) error {
-	if expected, actual := min(topology.ComputeFormatLevel(current), logentry.AliasFormatLevel), topology.ComputeFormatLevel(next); actual < expected {
-		return apierror.New(reasonPrecondition, "the node has format_level=%d, expected at least %d: upgrade it first", actual, expected)
-	}
-	for _, level := range []uint32{logentry.ProcessIDFormatLevel, logentry.WildcardFormatLevel} {
-		if store := topology.FindStoreBelowFormatLevel(next, level); store != nil && topology.FindStoreBelowFormatLevel(current, level) == nil {
-			return apierror.New(reasonPrecondition, "store=%q has format_level=%d, expected at least %d: upgrade it first", store.GetName(), store.GetFormatLevel(), level)
+	expected := topology.ComputeRequiredFormatLevel(current)
+	for _, node := range next.Nodes {
+		if previous := findNode(current, node.Name); node.FormatLevel < expected && (previous == nil || previous.FormatLevel != node.FormatLevel) {
+			return apierror.New(reasonPrecondition, "node=%q has format_level=%d, expected at least %d: upgrade it first",
+				node.Name, node.FormatLevel, expected)
 		}
 	}
 	return nil

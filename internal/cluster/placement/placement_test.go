@@ -14,6 +14,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/peers"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/topology"
@@ -310,7 +311,7 @@ func TestApplyChange(t *testing.T) {
 
 	require.ErrorContains(t, apply(drain), "at least 3 zones")
 	require.ErrorContains(t, add(&nodepb.Node{Name: "a1", Zone: "b"}), "already a member")
-	require.ErrorContains(t, add(&nodepb.Node{Name: "a2", Zone: "a", StoreId: 101}), "a copy of the other")
+	require.ErrorContains(t, add(&nodepb.Node{Name: "a2", Zone: "a", StoreId: 101, FormatLevel: logentry.FormatLevel}), "a copy of the other")
 	require.ErrorContains(t, update(&nodepb.Node{Name: "z9", Zone: "a"}), "not a member")
 	require.ErrorContains(t, update(&nodepb.Node{Name: "a1", Zone: "b", StoreId: 101}), `expected "a"`)
 	require.ErrorContains(t, update(&nodepb.Node{Name: "a1", Zone: "a", Gateway: true}), "still has a replica")
@@ -319,7 +320,7 @@ func TestApplyChange(t *testing.T) {
 	require.Equal(t, map[uint64]int{101: 2, 299: 2, 301: 2}, countReplicas(current))
 	require.NotContains(t, current.Metadata.BootstrapStoreIds, uint64(299))
 
-	require.NoError(t, add(&nodepb.Node{Name: "a2", Zone: "a", StoreId: 102}))
+	require.NoError(t, add(&nodepb.Node{Name: "a2", Zone: "a", StoreId: 102, FormatLevel: logentry.FormatLevel}))
 	require.NoError(t, apply(drain))
 	require.ErrorContains(t, apply(remove), "still has a replica")
 	current = applyMoves(current, planMoves(buildSettledView(current, nil), 0))

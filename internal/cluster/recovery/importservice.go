@@ -68,7 +68,7 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 		return err
 	}
 	row, err := m.seedGroup(group, placed, answers, &store.ArchivedState{
-		Copy: caller.Copy, Epoch: offer.StateEpoch, Position: offer.Position, Head: offer.Head, Rows: requestRows(stream),
+		Copy: caller.Copy, Epoch: offer.GetStateEpoch(), Position: offer.Position, Head: offer.Head, Rows: requestRows(stream),
 	})
 	if errors.Is(err, store.ErrNoSurvivingState) {
 		return apierror.New(reasonPrecondition, "%v", err)

@@ -9,9 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -36,16 +33,11 @@ func (m *Manager) mergeAbandonedReplicas(ctx context.Context) {
 		// An older replica must not confirm that the store has no further writes before a newer one has been heard.
 		isBlocked := m.findUnsavedShards()
 		replicas, err := m.options.Store.ListUnmergedReplicas()
-		reportedErr := err
 		for _, replica := range replicas {
 			mergeErr := m.mergeReplica(ctx, replica, !isBlocked[replica.Shard])
 			isBlocked[replica.Shard], err = isBlocked[replica.Shard] || mergeErr != nil, errors.Join(err, mergeErr)
-			// A rolling upgrade reaches the leader only after this store is healthy.
-			if status.Code(mergeErr) != codes.Unimplemented {
-				reportedErr = errors.Join(reportedErr, mergeErr)
-			}
 		}
-		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, err: reportedErr})
+		m.lastMerge.Store(&mergeResult{savedReplicaCount: savedReplicaCount, err: err})
 		if m.logNewError(ctx, &loggedError, err); err != nil {
 			wakeup.Sleep(ctx, mergeRetryDelay)
 		}
@@ -154,8 +146,6 @@ func (s inventory) checkMerged(epochs map[uint32]uint64, reachable []*nodepb.Nod
 		for _, shard := range slices.Sorted(maps.Keys(epochs)) {
 			switch name, reason := answer.Node.GetName(), answer.UnmergedShards[shard]; {
 			case answer.Node.GetStoreId() == 0 || answer.TopologyVersion == 0 && len(answer.Replicas) == 0:
-			case !answer.MergesRevocations:
-				return apierror.New(reasonPrecondition, "store %q has an earlier release, which cannot send the revocations of its abandoned replicas; upgrade or stop it", name)
 			case answer.TopologyVersion < epochs[shard]:
 				return apierror.New(reasonUnavailable, "store %q has topology_version=%d, expected at least %d", name, answer.TopologyVersion, epochs[shard])
 			case reason != "":

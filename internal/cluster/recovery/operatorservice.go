@@ -158,9 +158,6 @@ func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.Shar
 	if row.Epoch != described.Epoch {
 		return apierror.New(reasonPrecondition, "shard=%d has epoch=%d, expected %d", described.Shard, row.Epoch, described.Epoch)
 	}
-	if row.AcceptedBy == "" {
-		return apierror.New(reasonPrecondition, "shard=%d has a leader of an earlier release, which waits for the vault's revocations; upgrade it", described.Shard)
-	}
 	m.copyRow(described, row)
 	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -37,9 +35,7 @@ func (m *Manager) mergeWithTombstones(ctx context.Context, request *nodepb.Merge
 		return nil, err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(tombstones)) {
-		if err := m.sendTombstones(ctx, shard, tombstones[shard]); status.Code(err) == codes.Unimplemented {
-			return nil, err
-		} else if err != nil {
+		if err := m.sendTombstones(ctx, shard, tombstones[shard]); err != nil {
 			return nil, apierror.New(reasonUnavailable, "send tombstones to shard=%d: %v", shard, err)
 		}
 	}

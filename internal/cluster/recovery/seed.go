@@ -80,7 +80,7 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 			pending, survivor := placed.Recovery, a.answers.findSurvivor(group)
 			recovery.StartedBy, recovery.Groups[group] = pending.StartedBy, placement.LostGroup{
 				SurvivorID: survivor.Node.StoreId, AwaitsVault: pending.AwaitsVault, RequiresNewestLog: pending.RequiresNewestLog,
-				IsTrusted: pending.Trusted && survivor.MergesRevocations,
+				IsTrusted: pending.Trusted,
 			}
 		}
 	}

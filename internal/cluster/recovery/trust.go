@@ -7,9 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -123,12 +120,8 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 		return nil, err
 	}
 	response, err := client.CompareHistory(ctx, request)
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil {
 		return nil, apierror.New(reasonUnavailable, "compare shard=%d on store %q: %v", described.Shard, described.Source, err)
-	}
-	// A seed of an earlier release may be unable to compare, and sets no quarantine for a trusted log.
-	if !survivor.MergesRevocations {
-		witnesses["store:"+described.Source] = true
 	}
 	for _, missing := range response.GetMissingPositions() {
 		witnesses[missing.Witness] = true

@@ -1,33 +1,15 @@
 package recovery
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 )
-
-func (mockPeer) CompareHistory(context.Context, *nodepb.CompareHistoryRequest, ...grpc.CallOption) (*nodepb.CompareHistoryResponse, error) {
-	return new(nodepb.CompareHistoryResponse), nil
-}
-
-// Such a seed would start a trusted epoch without a quarantine.
-func TestSeedOfAnEarlierReleaseIsNotTrusted(t *testing.T) {
-	for mergesRevocations, expected := range map[bool][]string{true: nil, false: {"store:a1"}} {
-		answer := &nodepb.InspectGroupsResponse{
-			Node: &nodepb.Node{Name: "a1", StoreId: 1}, MergesRevocations: mergesRevocations, Replicas: map[uint32]*nodepb.InspectedReplica{1: {AppliedIndex: 5, LastTerm: 2, LastIndex: 9}},
-		}
-		described, err := newTestManager(t, answer).compareShard(t.Context(), inventory{answer}, 1, false)
-		require.NoError(t, err)
-		require.Equal(t, expected, described.GetContradictedBy())
-	}
-}
 
 func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 	const group = 1

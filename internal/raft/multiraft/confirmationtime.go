@@ -58,7 +58,7 @@ func (c *confirmationClock) annotateVote(vote *raftpb.Message) {
 	vote.Context = binary.AppendVarint(nil, int64(c.readAge()))
 }
 
-// observeVote takes a vote without an age, such as one from the first release, as a confirmation at its arrival.
+// observeVote records the confirmation whose age annotateVote has added.
 func (c *confirmationClock) observeVote(vote *raftpb.Message) {
 	age, _ := binary.Varint(vote.GetContext())
 	c.recordConfirmation(max(time.Duration(age), 0))

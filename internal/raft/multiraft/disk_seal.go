@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/raftlog"
@@ -52,11 +50,11 @@ func (s *heldSeal) isExpired() bool {
 	return max(time.Since(s.depositTime), time.Since(s.depositTime.Round(0))) > maxSealAge
 }
 
-// canShareSeal reports whether seals are allowed, no configuration change is in progress, and none can commit without this store
+// canShareSeal reports whether no configuration change is in progress, and none can commit without this store
 // or peerID. It requires the replica's mutex.
 func (r *Replica) canShareSeal(peerID uint64) bool {
 	voters := r.configuration.Voters
-	return r.host.options.AllowsSeals() && !r.configuration.IsJoint() && slices.Contains(voters, peerID) && slices.ContainsFunc(voters, r.isSelf) &&
+	return !r.configuration.IsJoint() && slices.Contains(voters, peerID) && slices.ContainsFunc(voters, r.isSelf) &&
 		hasMajority(voters, func(storeID uint64) bool { return storeID == peerID || r.isSelf(storeID) }) &&
 		len(r.log.FindConfigurationIndexes(r.applied.Index)) == 0
 }
@@ -159,10 +157,7 @@ func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64, time
 			// A peer that has just rebooted can be connected before this store has reconnected to it.
 			p := h.getPeer(storeID)
 			readiness := grpc.WaitForReady(p.wasConnected.Load() && p.stopTime.Load() == nil)
-			response, err := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce}, readiness)
-			if status.Code(err) == codes.Unimplemented {
-				response = new(nodepb.DepositSealResponse)
-			}
+			response, _ := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce}, readiness)
 			mutex.Lock()
 			defer mutex.Unlock()
 			responses[storeID] = response

@@ -12,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/devtools/knownbug"
-	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/transport"
 )
 
 // shutDownInOrder is stop after SIGTERM.
@@ -123,39 +121,6 @@ func TestVoterThatHasRestartedCountsAsFailed(t *testing.T) {
 	sealed := c.stores[2].getReplica()
 	c.stores[2].shutDownInOrder()
 	require.NotZero(t, sealed.record.Seal.GetNonce())
-}
-
-func TestVerificationEndsTheStopOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 2, nil)
-	caller, receiver := c.stores[1].host, c.stores[2].host
-	client, err := caller.dialPeer(2, transport.LaneControl)
-	require.NoError(t, err)
-	header := caller.newHeader(2)
-	header.ProcessId = 0
-	waitUntil(t, "store 2 has the announcement", func() bool {
-		_, err := client.DepositSeal(t.Context(), &nodepb.DepositSealRequest{Header: header})
-		return err == nil
-	})
-	require.NotNil(t, receiver.getPeer(1).stopTime.Load())
-	_, err = client.InspectReplicas(t.Context(), &nodepb.InspectReplicasRequest{Header: header})
-	require.NoError(t, err)
-	require.Nil(t, receiver.getPeer(1).stopTime.Load())
-}
-
-func TestSealNeedsThePermissionOfBothStores(t *testing.T) {
-	t.Parallel()
-	for _, refusingID := range []uint64{2, 3} {
-		c := startGroup(t, 3, func(options *Options) {
-			isAllowed := options.StoreID != refusingID
-			options.AllowsSeals = func() bool { return isAllowed }
-		})
-		c.waitForConvergence(testGroup, 1, 2, 3)
-		c.stores[1].stop()
-		stopped := c.stores[2].getReplica()
-		c.stores[2].shutDownInOrder()
-		require.Nil(t, stopped.record.Seal)
-	}
 }
 
 func TestWitnessDropsAnOldSeal(t *testing.T) {

@@ -73,7 +73,7 @@ func (v *diskVerifier) copyTailChunk(q *verification, storeID uint64, cursor raf
 	switch {
 	case v.verification != q || tail.isWriting || tail.cursor != cursor:
 		return
-	case err != nil && status.Code(err) != codes.Unimplemented:
+	case err != nil:
 		r.logger.Debug("log copy failed", "peer", formatStoreID(storeID), "error", err)
 		return
 	case raftlog.Position{Index: response.GetLastIndex(), Term: response.GetLastTerm()}.IsOlderThan(q.newestPosition):

@@ -71,10 +71,6 @@ type Options struct {
 	CanLead func() bool
 	// IsStopping must not block. While it returns true, the store accepts no peer's seal.
 	IsStopping func() bool
-	// AllowsSeals must not block. While it returns false, the store neither writes a seal nor accepts one.
-	AllowsSeals func() bool
-	// AreAllUpgraded must not block. While it is set and returns true, the store refuses the calls of an earlier release.
-	AreAllUpgraded func() bool
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
 	// leader that hands over chooses such a store only if it has no other successor.
 	IsLagging func() bool
@@ -125,9 +121,6 @@ func (o *Options) normalize() error {
 	}
 	if o.IsStopping == nil {
 		o.IsStopping = func() bool { return false }
-	}
-	if o.AllowsSeals == nil {
-		o.AllowsSeals = func() bool { return true }
 	}
 	if o.IsLagging == nil {
 		o.IsLagging = func() bool { return false }

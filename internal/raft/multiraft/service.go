@@ -46,10 +46,6 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.options.AuthorizeStore(ctx, header.FromStoreId); err != nil {
 		return status.Errorf(codes.PermissionDenied, "from_store_id=%016x: %v", header.FromStoreId, err)
 	}
-	// A restored machine has the earlier executable too, and as a leader would ignore acknowledged revocations.
-	if header.ProcessId == 0 && h.options.AreAllUpgraded != nil && h.options.AreAllUpgraded() {
-		return status.Errorf(codes.FailedPrecondition, "from_store_id=%016x runs an earlier release, although every store was upgraded; upgrade it again", header.FromStoreId)
-	}
 	if err := h.checkRunning(); err != nil {
 		return err
 	}
@@ -204,9 +200,6 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 		return nil, err
 	}
 	caller := s.host.getPeer(request.Header.FromStoreId)
-	if request.Header.ProcessId == 0 {
-		caller.stopTime.Store(nil) // Only this call shows the restart of a release without process IDs.
-	}
 	s.host.recordContact(caller, new(time.Now()))
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {

@@ -36,12 +36,11 @@ func (find FindLeaderFunc) tryEndBlocks(ctx context.Context, approval *vaultv1.R
 	if err != nil || slices.ContainsFunc(jobs, registry.IsRestoreJobOpen) {
 		return false
 	}
-	jobs, err = collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
+	_, err = collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
 		if !jobs[shard].GetBlocking() {
 			return jobs[shard], nil
 		}
 		return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.CancelRestoreJob, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID})
 	})
-	// A leader of an earlier release answers without ending the block.
-	return err == nil && !slices.ContainsFunc(jobs, (*logentry.RestoreJobRow).GetBlocking)
+	return err == nil
 }

@@ -139,10 +139,7 @@ func (find FindLeaderFunc) readLiveWatermark(ctx context.Context, shard uint32) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := openLiveStream(ctx, find, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindWatermark)})
-	if status.Code(err) == codes.InvalidArgument {
-		// A leader of an earlier release then gets the revocations of expired tokens too, and ignores them.
-		return 0, nil
-	} else if err != nil {
+	if err != nil {
 		return 0, fmt.Errorf("read watermark: shard=%d: %w", shard, err)
 	}
 	var row logentry.WatermarkRow

@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -124,11 +122,7 @@ func (r *runner) waitForAuthorizedWrites(ctx context.Context) error {
 	}
 	// Clocks that disagree prolong the authorization deadlines.
 	_, err = collectJobs(ctx, uint32(len(r.approval.GetFenceSequences())), func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
-		job, err := callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FenceAdminTokens, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobID})
-		if status.Code(err) == codes.Unimplemented {
-			err = nil // The store is not upgraded yet.
-		}
-		return job, err
+		return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.FenceAdminTokens, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobID})
 	})
 	return err
 }

@@ -136,9 +136,8 @@ func TestJobThatAShardHasLostIsCancelledOnTheOthers(t *testing.T) {
 	require.ElementsMatch(t, []uint32{0, 1}, leader.cancelledShards)
 }
 
-// A store of an earlier release answers with codes.Unimplemented.
 func TestShardThatChangedAnAdminAccountFinishesOnlyAfterFencingEveryShard(t *testing.T) {
-	for code, expected := range map[codes.Code]bool{codes.OK: true, codes.Unimplemented: true, codes.DeadlineExceeded: false} {
+	for code, expected := range map[codes.Code]bool{codes.OK: true, codes.DeadlineExceeded: false} {
 		shard, targetTime := archiveStates(t, registrytest.Rows{}, registrytest.Rows{})
 		leader := newMockJobLeader(shard, targetTime, nil)
 		leader.job.ChangedAdminAccount, leader.fenceCodes[1] = true, code
