@@ -42,12 +42,6 @@ func (c *Cluster) createRuntimeDirectory(manifest *Manifest, name string) error 
 	if os.Mkdir(target, 0o700) != nil {
 		return os.RemoveAll(link)
 	}
-	// The first release has a directory in place of the link. Without its content, a restart would be a reboot.
-	if info, err := os.Lstat(link); err == nil && info.IsDir() {
-		if err := os.CopyFS(target, os.DirFS(link)); err != nil {
-			return err
-		}
-	}
 	return errors.Join(os.RemoveAll(link), os.Symlink(target, link))
 }
 
