@@ -9,7 +9,7 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-func TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T) {
+func TestRecoveryAdmitsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	c.waitForArchive(c.createAccountWithToken(ledgerAccount).CommitTime)
 	c.replaceDisks("b1", "c1")
@@ -25,8 +25,7 @@ func TestOpenedEpochAcceptsANewClusterAfterARecoveryOfTheFormerOne(t *testing.T)
 	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
 	subject := c.createAccountWithToken(ledgerAccount)
 	c.startNodes(c.listVaultNodes()...)
-	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
-	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "vault", "epoch", "open").Run() })
+	c.adoptNewCluster()
 	for _, name := range c.listGateways() {
 		require.True(t, c.checkUntilAnswered(c.openGatewayClient(name), subject.Token).Valid, "gateway=%s", name)
 	}

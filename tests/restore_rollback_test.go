@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,43 +11,51 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-// An undetected rollback starts no epoch on the stores, so only a job sends them the lost revocation.
-func TestRestoreReappliesARevocationThatARollbackLost(t *testing.T) {
-	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
-	stores := c.listGateways()
-	restartStores := func(changeData func(name string) error) {
-		require.NoError(t, c.StopNodes(stores...))
+// backUpDisks restarts every store. restoreDisks boots them from that moment's disks, and does not wait for them.
+func (c *testCluster) backUpDisks() (restoreDisks func()) {
+	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
+	require.NoError(c.t, c.KillNodes(stores...))
+	for _, name := range stores {
+		require.NoError(c.t, c.SaveData(name))
+	}
+	c.startNodes(stores...)
+	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	return func() {
+		require.NoError(c.t, c.KillNodes(stores...))
 		for _, name := range stores {
-			require.NoError(t, changeData(name))
+			require.NoError(c.t, errors.Join(c.RestoreData(name), c.ClearRuntimeDirectory(name)))
 		}
 		c.startNodes(stores...)
-		require.NoError(t, c.WaitUntilReady(c.ctx, stores...))
 	}
+}
+
+func TestRecoveryMergesARevocationThatARollbackLost(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	revoked := c.createAccountWithToken(versionedAccount)
-	restartStores(c.SaveData)
+	restoreDisks := c.backUpDisks()
 	for range 40 {
 		c.writeVersion("lost")
 	}
 	c.waitForCompleteHistory(c.commitWrite(client.RevokeAccountTokens{Account: versionedAccount}).CommitTime)
-	restartStores(c.RestoreData)
+	restoreDisks()
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.watchNeverValid(revoked.Token)
 	// Its sequence is below that of the lost revocation.
 	later := c.commitWrite(client.IssueToken{Account: versionedAccount})
-	c.waitForAlarm("fork", true)
-	c.runVaultCommand(exitSuccess, "epoch", "open", "--yes")
-	for range 80 {
-		c.writeVersion("second epoch")
+	// The recovery continues from the longer history.
+	for _, status := range c.runVaultCommand(exitSuccess, "status") {
+		for c.writeVersion("forked").Revision <= status.Shards[0].ArchivedSequence {
+			require.NoError(t, c.ctx.Err())
+		}
 	}
-	c.waitForAlarm("fork", false)
+	c.recoverFromFork()
+	c.requireInvalid(revoked.Token, reasonRevoked)
 	// The alarm ends before a copy has the image at which the new epoch's restorable interval starts.
 	c.waitForArchive(time.Now())
 
-	var report struct {
-		RevocationsReapplied int `json:"revocations_reapplied"`
-	}
 	target := c.writeVersion("target").CommitTime
 	c.waitForArchive(target)
-	c.runner.decodeJSON(&report, exitSuccess, "restore", "run", "--yes", "--timeout", "1m", "--prefix", "app/", "--to", formatTime(target))
-	require.Equal(t, 1, report.RevocationsReapplied)
+	c.runner.runText(exitSuccess, "restore", "run", "--yes", "--timeout", "1m", "--prefix", "app/", "--to", formatTime(target))
 	c.requireInvalid(revoked.Token, reasonRevoked)
 	c.requireValid(later.Token)
 }

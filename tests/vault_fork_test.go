@@ -12,16 +12,51 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-// requireForkUntilAnEpochIsOpened starts the vault, whose history the cluster does not continue.
-func (c *restoreCluster) requireForkUntilAnEpochIsOpened(firstForkedWrite time.Time) {
+// requireFork starts the vault, whose history the cluster does not continue.
+func (c *restoreCluster) requireFork(firstForkedWrite time.Time) {
 	c.startVaultNodes(c.listVaultNodes()...)
 	c.waitForAlarm("fork", true)
 	for _, status := range c.runVaultCommand(exitSuccess, "status") {
 		require.True(c.t, status.ArchivedThrough.Before(firstForkedWrite), "copy=%s has archived the fork", status.Copy)
 	}
+}
+
+func (c *restoreCluster) requireForkUntilAnEpochIsOpened(firstForkedWrite time.Time) {
+	c.requireFork(firstForkedWrite)
+	c.openEpoch()
+}
+
+func (c *restoreCluster) openEpoch() {
 	c.runVaultCommand(exitSuccess, "epoch", "open", "--yes")
 	c.waitForAlarm("fork", false)
 	c.waitForArchive(time.Now())
+}
+
+// requireRefusedEpoch waits for a fork without a recovery, and until 'recovery force' would select the shard.
+func (c *restoreCluster) requireRefusedEpoch() {
+	c.waitForAlarm("fork", true)
+	stdout, stderr := c.vaultRunner.runText(exitFailure, "--timeout", "1m", "vault", "epoch", "open", "--yes")
+	require.Contains(c.t, stdout+stderr, "tessaly recovery force")
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.waitUntilLost(1)
+}
+
+// recoverFromFork follows 'Contradicted history' in the runbook.
+func (c *restoreCluster) recoverFromFork() {
+	c.requireRefusedEpoch()
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force")
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "recovery", "approve").Run() })
+	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
+	c.waitForAlarm("fork", false)
+}
+
+// adoptNewCluster makes the vault archive a cluster that was bootstrapped again.
+func (c *restoreCluster) adoptNewCluster() {
+	c.requireRefusedEpoch()
+	c.liveRunner.runRecoveryCommand(exitSuccess, "force", "--without-vault")
+	status := c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait")
+	c.openEpoch()
+	c.acceptLoss(status)
 }
 
 func TestRecoveryWithoutTheVaultRaisesAForkAlarm(t *testing.T) {
@@ -54,7 +89,8 @@ func TestNewClusterWithTheSameIDAndATruncatedLogRaisesAForkAlarm(t *testing.T) {
 	for c.findFirstStoredSequence() < archivedSequence+100 {
 		c.commitWrite(client.UpdateAccount{Name: versionedAccount, Document: new(generateDocument(32 << 10))})
 	}
-	c.requireForkUntilAnEpochIsOpened(first.CommitTime)
+	c.requireFork(first.CommitTime)
+	c.adoptNewCluster()
 }
 
 func TestRestoreIsRefusedWhereAllZonesHadWrongClocks(t *testing.T) {

@@ -100,10 +100,13 @@ func newVaultEpochCommand(app *application) *cobra.Command {
 	var shards []uint
 	open := newPolicyCommand(app, &cobra.Command{
 		Use:   "open",
-		Short: "Accept a history that does not extend the archived one",
-		Long: `Let shards start a new hash chain from a store's image. Earlier epochs stay restorable, and a shard whose
-history continues is left alone. 'tessaly recovery approve' does this by itself.
-Use it only for a fork whose cause you know: a store may be compromised or corrupt.`,
+		Short: "Resume archiving after a recovery in which the vault took no part",
+		Long: `Let the vault archive the epoch that 'tessaly cluster trust-disk' or 'tessaly recovery force --without-vault' has
+started. Earlier epochs stay restorable, and a shard whose history continues is left alone. 'tessaly recovery approve'
+does this by itself.
+
+The command is refused for a fork without a recovery, as after the stores have returned to a backup, because they may
+lack revocations. Run 'tessaly recovery force' instead.`,
 		Example: `  tessaly vault epoch open --shard 3`,
 		Args:    cobra.NoArgs,
 	}, func([]string) (string, policyChange, error) {
@@ -114,7 +117,7 @@ Use it only for a fork whose cause you know: a store may be compromised or corru
 			}
 			request.Shards = append(request.Shards, uint32(shard))
 		}
-		return "Accept the cluster's current state as the start of a new history?", func(ctx context.Context, client vaultv1.VaultServiceClient) (*vaultv1.PolicyResponse, error) {
+		return "Archive the history that the cluster's recovery has started?", func(ctx context.Context, client vaultv1.VaultServiceClient) (*vaultv1.PolicyResponse, error) {
 			return client.OpenEpoch(ctx, request)
 		}, nil
 	})

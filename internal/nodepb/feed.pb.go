@@ -439,10 +439,12 @@ type AcknowledgeArchiveRequest struct {
 	Contradictions []*Contradiction `protobuf:"bytes,12,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The shards that the node has not compared since its start. Its earlier evidence against them stays.
 	UncomparedShards []uint32 `protobuf:"varint,13,rep,packed,name=uncompared_shards,json=uncomparedShards,proto3" json:"uncompared_shards,omitempty"`
-	// When a vault operator last opened an epoch of each shard, in Unix nanoseconds. That settles every copy's earlier fork.
-	EpochOpenTimes map[uint32]int64 `protobuf:"bytes,14,rep,name=epoch_open_times,json=epochOpenTimes,proto3" json:"epoch_open_times,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shards whose head is in another epoch than the store's. Only contradictions can judge those.
+	OtherEpochShards []uint32 `protobuf:"varint,15,rep,packed,name=other_epoch_shards,json=otherEpochShards,proto3" json:"other_epoch_shards,omitempty"`
+	// The number of copies in the node's configuration, or zero if it does not say.
+	CopyCount     uint32 `protobuf:"varint,16,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcknowledgeArchiveRequest) Reset() {
@@ -517,11 +519,18 @@ func (x *AcknowledgeArchiveRequest) GetUncomparedShards() []uint32 {
 	return nil
 }
 
-func (x *AcknowledgeArchiveRequest) GetEpochOpenTimes() map[uint32]int64 {
+func (x *AcknowledgeArchiveRequest) GetOtherEpochShards() []uint32 {
 	if x != nil {
-		return x.EpochOpenTimes
+		return x.OtherEpochShards
 	}
 	return nil
+}
+
+func (x *AcknowledgeArchiveRequest) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
 }
 
 // ArchiveSpace is a vault node's storage, in bytes of entries.
@@ -695,25 +704,24 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12&\n" +
-	"\x0fnext_batch_size\x18\x02 \x01(\rR\rnextBatchSize\"\xcc\x05\n" +
+	"\x0fnext_batch_size\x18\x02 \x01(\rR\rnextBatchSize\"\xf2\x04\n" +
 	"\x19AcknowledgeArchiveRequest\x12W\n" +
 	"\tsequences\x18\x01 \x03(\v29.tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntryR\tsequences\x12K\n" +
 	"\x05heads\x18\x02 \x03(\v25.tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntryR\x05heads\x123\n" +
 	"\x05space\x18\x03 \x01(\v2\x1d.tessaly.node.v1.ArchiveSpaceR\x05space\x12\x1b\n" +
 	"\tonly_copy\x18\x04 \x01(\bR\bonlyCopy\x12F\n" +
 	"\x0econtradictions\x18\f \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12+\n" +
-	"\x11uncompared_shards\x18\r \x03(\rR\x10uncomparedShards\x12h\n" +
-	"\x10epoch_open_times\x18\x0e \x03(\v2>.tessaly.node.v1.AcknowledgeArchiveRequest.EpochOpenTimesEntryR\x0eepochOpenTimes\x1a<\n" +
+	"\x11uncompared_shards\x18\r \x03(\rR\x10uncomparedShards\x12,\n" +
+	"\x12other_epoch_shards\x18\x0f \x03(\rR\x10otherEpochShards\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x10 \x01(\rR\tcopyCount\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aW\n" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\x1aA\n" +
-	"\x13EpochOpenTimesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"R\n" +
 	"\fArchiveSpace\x12!\n" +
 	"\fusable_bytes\x18\x01 \x01(\x04R\vusableBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
@@ -740,7 +748,7 @@ func file_internal_nodepb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_feed_proto_rawDescData
 }
 
-var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_nodepb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*DescribeFeedRequest)(nil),        // 0: tessaly.node.v1.DescribeFeedRequest
 	(*DescribeFeedResponse)(nil),       // 1: tessaly.node.v1.DescribeFeedResponse
@@ -754,38 +762,36 @@ var file_internal_nodepb_feed_proto_goTypes = []any{
 	(*ReadRecoveryRequest)(nil),        // 9: tessaly.node.v1.ReadRecoveryRequest
 	nil,                                // 10: tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
 	nil,                                // 11: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
-	nil,                                // 12: tessaly.node.v1.AcknowledgeArchiveRequest.EpochOpenTimesEntry
-	(*logentry.Position)(nil),          // 13: tessaly.logentry.v1.Position
-	(*Contradiction)(nil),              // 14: tessaly.node.v1.Contradiction
-	(*SnapshotRequest)(nil),            // 15: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),              // 16: tessaly.node.v1.SnapshotChunk
-	(*logentry.RecoveryRow)(nil),       // 17: tessaly.logentry.v1.RecoveryRow
+	(*logentry.Position)(nil),          // 12: tessaly.logentry.v1.Position
+	(*Contradiction)(nil),              // 13: tessaly.node.v1.Contradiction
+	(*SnapshotRequest)(nil),            // 14: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),              // 15: tessaly.node.v1.SnapshotChunk
+	(*logentry.RecoveryRow)(nil),       // 16: tessaly.logentry.v1.RecoveryRow
 }
 var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	2,  // 0: tessaly.node.v1.DescribeFeedResponse.stores:type_name -> tessaly.node.v1.FeedStore
 	3,  // 1: tessaly.node.v1.DescribeFeedResponse.replicas:type_name -> tessaly.node.v1.FeedReplica
-	13, // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
+	12, // 2: tessaly.node.v1.FeedReplica.applied:type_name -> tessaly.logentry.v1.Position
 	10, // 3: tessaly.node.v1.AcknowledgeArchiveRequest.sequences:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.SequencesEntry
 	11, // 4: tessaly.node.v1.AcknowledgeArchiveRequest.heads:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry
 	7,  // 5: tessaly.node.v1.AcknowledgeArchiveRequest.space:type_name -> tessaly.node.v1.ArchiveSpace
-	14, // 6: tessaly.node.v1.AcknowledgeArchiveRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
-	12, // 7: tessaly.node.v1.AcknowledgeArchiveRequest.epoch_open_times:type_name -> tessaly.node.v1.AcknowledgeArchiveRequest.EpochOpenTimesEntry
-	13, // 8: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 9: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
-	4,  // 10: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	15, // 11: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
-	6,  // 12: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
-	9,  // 13: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
-	1,  // 14: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
-	5,  // 15: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	16, // 16: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	8,  // 17: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
-	17, // 18: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 6: tessaly.node.v1.AcknowledgeArchiveRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	12, // 7: tessaly.node.v1.AcknowledgeArchiveRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 8: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
+	4,  // 9: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	14, // 10: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
+	6,  // 11: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
+	9,  // 12: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
+	1,  // 13: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
+	5,  // 14: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	15, // 15: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	8,  // 16: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
+	16, // 17: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_feed_proto_init() }
@@ -801,7 +807,7 @@ func file_internal_nodepb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_feed_proto_rawDesc), len(file_internal_nodepb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

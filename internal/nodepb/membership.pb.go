@@ -128,9 +128,11 @@ type ProbeResponse struct {
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
 	// is none, and zero from an earlier release.
-	AgreedTime    int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgreedTime int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
+	// Absent from a gateway, and from a store below format level 5.
+	ComparedShards *ComparedShards `protobuf:"bytes,50,opt,name=compared_shards,json=comparedShards,proto3" json:"compared_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -289,6 +291,66 @@ func (x *ProbeResponse) GetAgreedTime() int64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetComparedShards() *ComparedShards {
+	if x != nil {
+		return x.ComparedShards
+	}
+	return nil
+}
+
+// ComparedShards lists the replicas of one store process whose hold after a cold start has ended.
+type ComparedShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparedShards) Reset() {
+	*x = ComparedShards{}
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparedShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparedShards) ProtoMessage() {}
+
+func (x *ComparedShards) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparedShards.ProtoReflect.Descriptor instead.
+func (*ComparedShards) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ComparedShards) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ComparedShards) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type StoreSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The free space above store.minimum_free_space.
@@ -301,7 +363,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +375,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +388,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreSpace) GetSpareBytes() int64 {
@@ -358,7 +420,7 @@ type ArchiveBacklog struct {
 
 func (x *ArchiveBacklog) Reset() {
 	*x = ArchiveBacklog{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +432,7 @@ func (x *ArchiveBacklog) String() string {
 func (*ArchiveBacklog) ProtoMessage() {}
 
 func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +445,7 @@ func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBacklog.ProtoReflect.Descriptor instead.
 func (*ArchiveBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveBacklog) GetHasEntries() bool {
@@ -431,7 +493,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +505,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +518,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -509,7 +571,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +583,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +596,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -619,7 +681,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +693,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +706,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetadataEntry) GetTopology() *Topology {
@@ -664,7 +726,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12%\n" +
 	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12F\n" +
 	"\x0econtradictions\x18\n" +
-	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\x96\a\n" +
+	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xe0\a\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -689,10 +751,14 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x05space\x18( \x01(\v2\x1b.tessaly.node.v1.StoreSpaceR\x05space\x12F\n" +
 	"\x0econtradictions\x18% \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12\x1f\n" +
 	"\vagreed_time\x18\x1e \x01(\x10R\n" +
-	"agreedTime\x1a\\\n" +
+	"agreedTime\x12H\n" +
+	"\x0fcompared_shards\x182 \x01(\v2\x1f.tessaly.node.v1.ComparedShardsR\x0ecomparedShards\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"J\n" +
+	"\x0eComparedShards\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xc2\x01\n" +
 	"\n" +
 	"StoreSpace\x12\x1f\n" +
 	"\vspare_bytes\x18\x01 \x01(\x03R\n" +
@@ -744,53 +810,55 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_membership_proto_rawDescData
 }
 
-var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*ProbeRequest)(nil),            // 0: tessaly.node.v1.ProbeRequest
 	(*ProbeResponse)(nil),           // 1: tessaly.node.v1.ProbeResponse
-	(*StoreSpace)(nil),              // 2: tessaly.node.v1.StoreSpace
-	(*ArchiveBacklog)(nil),          // 3: tessaly.node.v1.ArchiveBacklog
-	(*LedGroup)(nil),                // 4: tessaly.node.v1.LedGroup
-	(*TopologyChange)(nil),          // 5: tessaly.node.v1.TopologyChange
-	(*MetadataEntry)(nil),           // 6: tessaly.node.v1.MetadataEntry
-	nil,                             // 7: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	nil,                             // 8: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	(*Contradiction)(nil),           // 9: tessaly.node.v1.Contradiction
-	(*Node)(nil),                    // 10: tessaly.node.v1.Node
-	(*Topology)(nil),                // 11: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),     // 12: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),    // 13: tessaly.v1.RemoveNodeRequest
-	(*v1.GetNodeStatusRequest)(nil), // 14: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),           // 15: tessaly.v1.NodeStatus
+	(*ComparedShards)(nil),          // 2: tessaly.node.v1.ComparedShards
+	(*StoreSpace)(nil),              // 3: tessaly.node.v1.StoreSpace
+	(*ArchiveBacklog)(nil),          // 4: tessaly.node.v1.ArchiveBacklog
+	(*LedGroup)(nil),                // 5: tessaly.node.v1.LedGroup
+	(*TopologyChange)(nil),          // 6: tessaly.node.v1.TopologyChange
+	(*MetadataEntry)(nil),           // 7: tessaly.node.v1.MetadataEntry
+	nil,                             // 8: tessaly.node.v1.ProbeResponse.BacklogsEntry
+	nil,                             // 9: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	(*Contradiction)(nil),           // 10: tessaly.node.v1.Contradiction
+	(*Node)(nil),                    // 11: tessaly.node.v1.Node
+	(*Topology)(nil),                // 12: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),     // 13: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),    // 14: tessaly.v1.RemoveNodeRequest
+	(*v1.GetNodeStatusRequest)(nil), // 15: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),           // 16: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	9,  // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
-	10, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	11, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
-	7,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
-	2,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
-	9,  // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
-	8,  // 7: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	10, // 8: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	10, // 9: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	12, // 10: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	13, // 11: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	11, // 12: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	3,  // 13: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	0,  // 14: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	11, // 15: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	5,  // 16: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	14, // 17: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 18: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	11, // 19: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	11, // 20: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	15, // 21: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	11, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	12, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	5,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
+	8,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
+	3,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
+	10, // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	2,  // 7: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
+	9,  // 8: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	11, // 9: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	11, // 10: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	13, // 11: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	14, // 12: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	12, // 13: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 14: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	0,  // 15: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	12, // 16: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	6,  // 17: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	15, // 18: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 19: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	12, // 20: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	12, // 21: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	16, // 22: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -799,7 +867,7 @@ func file_internal_nodepb_membership_proto_init() {
 		return
 	}
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_membership_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_nodepb_membership_proto_msgTypes[6].OneofWrappers = []any{
 		(*TopologyChange_AddNode)(nil),
 		(*TopologyChange_UpdateNode)(nil),
 		(*TopologyChange_DrainNode)(nil),
@@ -811,7 +879,7 @@ func file_internal_nodepb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_membership_proto_rawDesc), len(file_internal_nodepb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

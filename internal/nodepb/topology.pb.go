@@ -434,9 +434,7 @@ type Contradiction struct {
 	// The missing writes begin at or before this time, in Unix nanoseconds.
 	CommitTime int64 `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The witness may withdraw the evidence. It stops only checks, and is neither stored nor passed on by a third node.
-	Provisional bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The provisional evidence is a vault copy's fork.
-	Fork          bool `protobuf:"varint,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	Provisional   bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,13 +500,6 @@ func (x *Contradiction) GetCommitTime() int64 {
 func (x *Contradiction) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
-	}
-	return false
-}
-
-func (x *Contradiction) GetFork() bool {
-	if x != nil {
-		return x.Fork
 	}
 	return false
 }
@@ -601,15 +592,14 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"started_by\x18\x02 \x01(\tR\tstartedBy\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12.\n" +
 	"\x13requires_newest_log\x18\x04 \x01(\bR\x11requiresNewestLog\x12+\n" +
-	"\x11contradicted_time\x18\x05 \x01(\x03R\x10contradictedTime\"\xac\x01\n" +
+	"\x11contradicted_time\x18\x05 \x01(\x03R\x10contradictedTime\"\x9e\x01\n" +
 	"\rContradiction\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\awitness\x18\x03 \x01(\tR\awitness\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x03R\n" +
 	"commitTime\x12 \n" +
-	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12\x12\n" +
-	"\x04fork\x18\x06 \x01(\bR\x04fork\"[\n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisionalJ\x04\b\x06\x10\a\"[\n" +
 	"\x11ContradictionList\x12F\n" +
 	"\x0econtradictions\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictionsB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 

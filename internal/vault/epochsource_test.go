@@ -27,6 +27,7 @@ func TestEntriesBeforeAnEpochAreAGapAlthoughNoStoreHasTheLastOne(t *testing.T) {
 	value, err := (&logentry.RecoveryRow{Epoch: 7, StartSequence: source.GetPosition().GetSequence() + 1, SourceEnd: source}).MarshalVT()
 	require.NoError(t, err)
 	h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
+	h.cluster.SetEpoch(0, 7)
 	h.cluster.TruncateStore("a", 0)
 	h.cluster.TruncateStore("b", 0)
 	h.cluster.SetCut(func(store, _ string) bool { return store == "c" })
@@ -60,6 +61,7 @@ func TestCrashAfterTheImageOfAnEpochLosesNoEntriesThatTheStoresHave(t *testing.T
 			value, err := (&logentry.RecoveryRow{Epoch: 7, StartSequence: 21, SourceEnd: source}).MarshalVT()
 			require.NoError(t, err)
 			h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
+			h.cluster.SetEpoch(0, 7)
 			h.write(10)
 
 			archive := h.openArchive("a1")

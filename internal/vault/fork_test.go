@@ -32,6 +32,30 @@ func (h *harness) startEpoch(epoch, startSequence uint64) {
 	value, err := (&logentry.RecoveryRow{Epoch: epoch, StartSequence: startSequence}).MarshalVT()
 	require.NoError(h, err)
 	h.addMutation(&logentry.Mutation{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value})
+	h.cluster.SetEpoch(0, epoch)
+}
+
+// requireRecovery expects that a1 refuses to open an epoch of shard 0, and then starts a recovery in one entry.
+func (h *harness) requireRecovery(startSequence uint64) {
+	_, err := h.getClient("a1").OpenEpoch(h.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+	require.ErrorContains(h, err, "tessaly recovery force")
+	h.startEpoch(9, startSequence)
+}
+
+func TestEpochThatWasOpenedBeforeAForkWasKnownDoesNotAcceptIt(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.bootstrapShard()
+	h.write(10)
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
+	require.NoError(t, err)
+	h.stops["a1"]()
+	h.bootstrapShard()
+	h.write(30)
+	h.cluster.Truncate(0)
+	h.start("a1")
+	require.EqualValues(t, 11, h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK).GetShards()[0].GetArchivedSequence())
 }
 
 func TestClusterBehindTheArchiveWithOtherEntriesIsAFork(t *testing.T) {
@@ -49,12 +73,15 @@ func TestClusterBehindTheArchiveWithOtherEntriesIsAFork(t *testing.T) {
 }
 
 func TestOtherHistoryWithATruncatedLogIsAFork(t *testing.T) {
-	for name, histories := range map[string]struct{ archived, other func(*harness) }{
-		"new cluster":                       {(*harness).bootstrapShard, (*harness).bootstrapShard},
-		"new cluster after one without row": {func(h *harness) { h.write(1) }, (*harness).bootstrapShard},
-		"first epoch":                       {(*harness).bootstrapShard, func(h *harness) { h.rewind(0, 5); h.startEpoch(7, 1<<32) }},
-		"later epoch":                       {func(h *harness) { h.startEpoch(6, 1) }, func(h *harness) { h.startEpoch(7, 12) }},
-		"earlier epoch":                     {func(h *harness) { h.startEpoch(6, 1) }, func(h *harness) { h.rewind(0, 0) }},
+	for name, histories := range map[string]struct {
+		archived, other func(*harness)
+		isRecovered     bool
+	}{
+		"new cluster":                       {(*harness).bootstrapShard, (*harness).bootstrapShard, false},
+		"new cluster after one without row": {func(h *harness) { h.write(1) }, (*harness).bootstrapShard, false},
+		"first epoch":                       {(*harness).bootstrapShard, func(h *harness) { h.rewind(0, 5); h.startEpoch(7, 1<<32) }, true},
+		"later epoch":                       {func(h *harness) { h.startEpoch(6, 1) }, func(h *harness) { h.startEpoch(7, 12) }, true},
+		"earlier epoch":                     {func(h *harness) { h.startEpoch(6, 0) }, func(h *harness) { h.rewind(0, 0); h.startEpoch(5, 1) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := prepareHarness(t, testShardCount, "a1")
@@ -69,6 +96,9 @@ func TestOtherHistoryWithATruncatedLogIsAFork(t *testing.T) {
 			h.start("a1")
 			status := h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
 			require.EqualValues(t, 11, status.GetShards()[0].GetArchivedSequence())
+			if !histories.isRecovered {
+				h.requireRecovery(32)
+			}
 
 			_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
 			require.NoError(t, err)

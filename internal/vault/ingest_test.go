@@ -225,10 +225,11 @@ func TestForkStopsIngestUntilAnOperatorOpensAnEpoch(t *testing.T) {
 		return err == nil && status.GetShards()[0].GetArchivedSequence() != 10
 	}, 300*time.Millisecond, 10*time.Millisecond)
 
+	h.requireRecovery(21)
 	response, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, response.GetShardCount())
-	boundary := gap{0, vaultv1.GapReason_GAP_REASON_EPOCH_BOUNDARY, 11, 20, true}
+	boundary := gap{0, vaultv1.GapReason_GAP_REASON_EPOCH_BOUNDARY, 11, 21, true}
 	h.waitUntilArchived("a1", boundary)
 	h.write(5)
 	status := h.waitUntilArchived("a1", boundary)
@@ -258,9 +259,10 @@ func TestForkInsideAGapRaisesAnAlarmUntilAnOperatorOpensAnEpoch(t *testing.T) {
 	require.NotEmpty(t, h.waitUntilArchived("a1", missing).GetAlarms())
 	h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_FORK)
 
-	h.cutFeed(cutEverything, "a1")
+	h.requireRecovery(1 << 32)
 	_, err := h.getClient("a1").OpenEpoch(t.Context(), &vaultv1.OpenEpochRequest{Shards: []uint32{0}})
 	require.NoError(t, err)
+	h.cutFeed(cutEverything, "a1")
 	h.write(5)
 	h.cluster.SetCut(nil)
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) { assert.Empty(t, status.GetAlarms()) })

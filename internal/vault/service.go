@@ -60,7 +60,7 @@ func (v *vaultService) AcceptCommitTimes(ctx context.Context, request *vaultv1.A
 
 func (v *vaultService) OpenEpoch(ctx context.Context, request *vaultv1.OpenEpochRequest) (*vaultv1.PolicyResponse, error) {
 	return changePolicy(ctx, v.server, request, vaultv1.VaultServiceClient.OpenEpoch, request.GetShards(), func(shard *history.Shard) error {
-		return shard.OpenEpoch(ctx, v.server.getOperator(ctx))
+		return v.server.ingester.OpenEpoch(ctx, shard, v.server.getOperator(ctx))
 	})
 }
 

@@ -23,6 +23,20 @@ func (a *ArchivedEpoch) Describes(state *vaultpb.ShardState) bool {
 	return a != nil && findExtent(state, a.sequence) == findExtent(state, getHead(state).GetSequence())
 }
 
+// GetLatestStart returns when the epoch started at the latest, in Unix microseconds, or zero if a is nil. An epoch is a time,
+// but that of the stores' clocks. It cannot have started after this node archived it.
+func (a *ArchivedEpoch) GetLatestStart() uint64 {
+	if a == nil {
+		return 0
+	}
+	return min(a.Epoch, uint64(a.ReceiveTime.UnixMicro()))
+}
+
+// Precedes reports whether epoch is that of a later recovery. a may be nil.
+func (a *ArchivedEpoch) Precedes(epoch uint64) bool {
+	return epoch > a.GetLatestStart() && (a == nil || epoch != a.Epoch)
+}
+
 // ReadArchivedEpoch returns nil if no state is restorable.
 func (r *Reader) ReadArchivedEpoch(ctx context.Context) (*ArchivedEpoch, error) {
 	state := r.GetState()
@@ -55,15 +69,3 @@ func (s *Shard) SetMergeResult(result MergeResult) { s.mergeResult.Store(&result
 
 // GetMergeResult returns the zero value until this process has completed a comparison.
 func (s *Shard) GetMergeResult() MergeResult { return *cmp.Or(s.mergeResult.Load(), new(MergeResult)) }
-
-// GetEpochOpenTime returns when an operator last opened an epoch on this copy, in Unix nanoseconds, or zero.
-func (r *Reader) GetEpochOpenTime() int64 {
-	state := r.GetState()
-	latest := state.GetPendingEpoch().GetOpenTime()
-	for _, epoch := range state.GetEpochs() {
-		if epoch.GetOperator() != "" {
-			latest = max(latest, epoch.GetOpenTime())
-		}
-	}
-	return latest
-}

@@ -15,7 +15,7 @@ import (
 func (r *Reader) CheckReplicaPosition(position *logentry.Position) error {
 	state, sequence := r.GetState(), position.GetSequence()
 	head := getHead(state)
-	if sequence == 0 || state.GetPendingEpoch() != nil {
+	if sequence == 0 {
 		return nil
 	}
 	// Sequences and commit times increase together, so this needs no entry, and covers gaps and expired history.

@@ -47,8 +47,8 @@ func precedesEpoch(state *vaultpb.ShardState, gap Gap) bool {
 func (s *Shard) CheckFork() error {
 	switch state := s.GetState(); {
 	case state.GetHeadForked() || s.hasUnsignedFork.Load():
-		return fmt.Errorf("%w: the stores' history does not continue the entries through sequence=%d; if you know why, run 'tessaly vault epoch open --shard %d'",
-			ErrFork, getHead(state).GetSequence(), s.number)
+		return fmt.Errorf("%w: the stores' history does not continue the entries through sequence=%d",
+			ErrFork, getHead(state).GetSequence())
 	case hasForkedGap(state):
 		return fmt.Errorf("%w: a store's entries do not connect the ends of the gap at first_sequence=%d", ErrFork, state.GetForkedGapSequence())
 	default:
@@ -57,5 +57,16 @@ func (s *Shard) CheckFork() error {
 }
 
 func hasForkedGap(state *vaultpb.ShardState) bool {
-	return slices.ContainsFunc(listGaps(state), func(gap Gap) bool { return gap.After.GetSequence()+1 == state.GetForkedGapSequence() })
+	_, isForked := FindForkedGap(state)
+	return isForked
+}
+
+// FindForkedGap returns the gap that has the mark of MarkGapForked.
+func FindForkedGap(state *vaultpb.ShardState) (Gap, bool) {
+	for _, gap := range listGaps(state) {
+		if gap.After.GetSequence()+1 == state.GetForkedGapSequence() {
+			return gap, true
+		}
+	}
+	return Gap{}, false
 }

@@ -54,7 +54,6 @@ func (k *knownEpochs) observeEpoch(epoch uint64, now time.Time) {
 
 // addEvidence completes request with this node's evidence that the described store's histories lack committed writes.
 func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, description *nodepb.DescribeFeedResponse) *nodepb.AcknowledgeArchiveRequest {
-	request.EpochOpenTimes = map[uint32]int64{}
 	followers := g.listFollowers()
 	for shard := range request.GetHeads() {
 		if int(shard) >= len(description.GetShardEpochs()) {
@@ -68,7 +67,6 @@ func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, descri
 		isCompared := false
 		if index := slices.IndexFunc(followers, func(f *follower) bool { return f.shard.GetNumber() == shard }); index >= 0 {
 			found, isCompared = followers[index].findContradiction(description.GetShardEpochs()[shard], replica)
-			request.EpochOpenTimes[shard] = followers[index].shard.GetEpochOpenTime()
 		}
 		if found != nil {
 			request.Contradictions = append(request.Contradictions, found)
@@ -88,8 +86,7 @@ func (f *follower) findContradiction(epoch uint64, replica *nodepb.FeedReplica) 
 		return nil, false
 	}
 	if archived.Epoch != epoch {
-		// An epoch is a time, but that of the stores' clocks. It cannot have started after this node archived it.
-		latestStart = max(latestStart, min(archived.Epoch, uint64(archived.ReceiveTime.UnixMicro())))
+		latestStart = max(latestStart, archived.GetLatestStart())
 	}
 	found = &nodepb.Contradiction{Shard: f.shard.GetNumber(), Epoch: epoch}
 	if latestStart > epoch {
@@ -107,8 +104,7 @@ func (f *follower) findContradiction(epoch uint64, replica *nodepb.FeedReplica) 
 	}
 	// The state is read last, so that an epoch which starts meanwhile does not pass for a fork.
 	state := f.shard.GetState()
-	found.CommitTime, found.Fork = head.GetCommitTime(), f.forkedSequence.Load() == head.GetSequence() || state.GetHeadForked()
-	if found.Fork && state.GetPendingEpoch() == nil && archived.Epoch == epoch && archived.Describes(state) {
+	if found.CommitTime = f.findForkTime(state, archived); found.GetCommitTime() != 0 && archived.Epoch == epoch && archived.Describes(state) {
 		return found, true
 	}
 	return nil, isCompared

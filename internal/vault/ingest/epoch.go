@@ -22,6 +22,17 @@ func (f *follower) crossEpochBoundary(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := f.readArchivedEpoch(ctx); err != nil {
+		return err
+	}
+	switch forkErr := f.shard.CheckFork(); {
+	case f.hasUnarchivedRecovery(latest.GetEpoch()):
+	case forkErr == nil:
+		// Without a pending epoch, the next image must continue the archive.
+		return f.shard.WithdrawEpoch(ctx)
+	case f.needsRecovery():
+		return forkErr
+	}
 	recoveries := registry.ListRecoveries(latest)
 	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return f.canDeriveEpoch(ctx, recovery) })
 	if index < 0 {

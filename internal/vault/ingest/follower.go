@@ -118,6 +118,11 @@ func (f *follower) skipTruncatedEntries(ctx context.Context) error {
 	if f.shard.GetState().GetPendingEpoch() != nil {
 		return f.crossEpochBoundary(ctx)
 	}
+	if f.shard.GetState().GetHeadForked() {
+		if err := f.readArchivedEpoch(ctx); err != nil || f.needsRecovery() {
+			return errors.Join(f.shard.CheckFork(), err)
+		}
+	}
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
 	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
@@ -164,7 +169,7 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 
 func (f *follower) isImageRequested() bool {
 	state := f.shard.GetState()
-	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil && f.shard.CheckFork() != nil
+	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil && f.shard.CheckFork() != nil && !f.needsRecovery()
 }
 
 func (f *follower) findPreferredStore() *Store {
@@ -255,6 +260,11 @@ func (f *follower) getStatus() ShardStatus {
 	}
 	if err := cmp.Or(f.shard.CheckFork(), f.checkReplicas()); err != nil && !errors.Is(f.problems[TaskFollow], history.ErrFork) {
 		status.Problems = append(status.Problems, Problem{Task: TaskFollow, Err: err})
+	}
+	for index, problem := range status.Problems {
+		if problem.Task == TaskFollow && errors.Is(problem.Err, history.ErrFork) {
+			status.Problems[index].Err = fmt.Errorf("%w; %s", problem.Err, f.describeForkRemedy())
+		}
 	}
 	return status
 }

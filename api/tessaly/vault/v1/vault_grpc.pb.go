@@ -53,6 +53,7 @@ type VaultServiceClient interface {
 	// vault's clock.
 	AcceptCommitTimes(ctx context.Context, in *AcceptCommitTimesRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
 	// OpenEpoch lets shards start a new hash chain from a store's image, after a forced recovery or a rebuild.
+	// It returns FAILED_PRECONDITION for a shard with a fork of which no store reports a recovery.
 	OpenEpoch(ctx context.Context, in *OpenEpochRequest, opts ...grpc.CallOption) (*PolicyResponse, error)
 }
 
@@ -168,6 +169,7 @@ type VaultServiceServer interface {
 	// vault's clock.
 	AcceptCommitTimes(context.Context, *AcceptCommitTimesRequest) (*PolicyResponse, error)
 	// OpenEpoch lets shards start a new hash chain from a store's image, after a forced recovery or a rebuild.
+	// It returns FAILED_PRECONDITION for a shard with a fork of which no store reports a recovery.
 	OpenEpoch(context.Context, *OpenEpochRequest) (*PolicyResponse, error)
 	mustEmbedUnimplementedVaultServiceServer()
 }

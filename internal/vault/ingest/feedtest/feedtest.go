@@ -48,6 +48,7 @@ type Cluster struct {
 	acknowledged map[acknowledgement]uint64
 	// reportedShardCounts overrides what a store describes, by its name.
 	reportedShardCounts map[string]uint32
+	epochs              map[uint32]uint64
 }
 
 type replica struct {
@@ -64,6 +65,7 @@ type acknowledgement struct {
 func NewCluster(shardCount uint32) *Cluster {
 	cluster := &Cluster{
 		Addresses: map[string]string{}, truncated: map[replica]uint64{}, acknowledged: map[acknowledgement]uint64{}, reportedShardCounts: map[string]uint32{},
+		epochs: map[uint32]uint64{},
 	}
 	for shard := range shardCount {
 		cluster.logs = append(cluster.logs, historytest.NewLog(shard))
@@ -90,6 +92,13 @@ func (c *Cluster) UseLog(shard uint32, use func(*historytest.Log)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	use(c.logs[shard])
+}
+
+// SetEpoch makes every store describe a shard as recovered in epoch.
+func (c *Cluster) SetEpoch(shard uint32, epoch uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.epochs[shard] = epoch
 }
 
 // Truncate makes every store discard the entries that a shard has so far.
@@ -176,6 +185,7 @@ func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest)
 			response.Stores = append(response.Stores, &nodepb.FeedStore{Name: name, Zone: name, NodeAddress: address})
 		}
 		for shard, log := range s.cluster.logs {
+			response.ShardEpochs = append(response.ShardEpochs, s.cluster.epochs[uint32(shard)])
 			response.Replicas = append(response.Replicas, &nodepb.FeedReplica{Shard: uint32(shard), FirstSequence: s.getFirstSequence(uint32(shard)), Applied: log.GetHead()})
 		}
 		return nil
