@@ -5,6 +5,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -12,7 +13,8 @@ import (
 const DefaultTTL = time.Hour
 
 // Operation is one write: an argument of Client.Write, or an element of a batch. In every operation,
-// an ExpectedRevision other than zero makes the write conditional on the record's revision.
+// an IfRevision other than nil makes the write conditional on the record's revision, and must not be zero.
+// It replaces ExpectedRevision, where the zero of an unset variable makes the write unconditional.
 type Operation interface {
 	prepare() (preparedOperation, error)
 }
@@ -38,12 +40,14 @@ type UpdateAccount struct {
 	Scopes           *[]string
 	Document         *[]byte
 	Disabled         *bool
+	IfRevision       *uint64
 	ExpectedRevision uint64
 }
 
 // DeleteAccount deletes an account and invalidates its tokens. A restore can undo it.
 type DeleteAccount struct {
 	Name             string
+	IfRevision       *uint64
 	ExpectedRevision uint64
 }
 
@@ -84,12 +88,14 @@ type RotateToken struct {
 type UpdateToken struct {
 	TokenID          string
 	Document         []byte
+	IfRevision       *uint64
 	ExpectedRevision uint64
 }
 
 // DeleteToken deletes a token. A restore can undo it.
 type DeleteToken struct {
 	TokenID          string
+	IfRevision       *uint64
 	ExpectedRevision uint64
 }
 
@@ -159,8 +165,18 @@ func (o CreateAccount) prepare() (preparedOperation, error) {
 	}}}, nil
 }
 
+// selectRevision returns the value for expected_revision, which every gateway knows.
+func selectRevision(ifRevision *uint64, expectedRevision uint64) (uint64, error) {
+	revision, err := registry.SelectRevision(ifRevision, expectedRevision)
+	if err != nil {
+		return 0, convertError(err)
+	}
+	return revision, nil
+}
+
 func (o UpdateAccount) prepare() (preparedOperation, error) {
-	request := &tessalyv1.UpdateAccountRequest{Name: o.Name, ExpectedRevision: o.ExpectedRevision, Disabled: o.Disabled}
+	revision, err := selectRevision(o.IfRevision, o.ExpectedRevision)
+	request := &tessalyv1.UpdateAccountRequest{Name: o.Name, ExpectedRevision: revision, Disabled: o.Disabled}
 	if o.Scopes != nil {
 		request.Scopes = &tessalyv1.ScopeList{Scopes: *o.Scopes}
 	}
@@ -170,13 +186,14 @@ func (o UpdateAccount) prepare() (preparedOperation, error) {
 			request.Document = []byte{}
 		}
 	}
-	return preparedOperation{message: &tessalyv1.Operation{Kind: &tessalyv1.Operation_UpdateAccount{UpdateAccount: request}}}, nil
+	return preparedOperation{message: &tessalyv1.Operation{Kind: &tessalyv1.Operation_UpdateAccount{UpdateAccount: request}}}, err
 }
 
 func (o DeleteAccount) prepare() (preparedOperation, error) {
+	revision, err := selectRevision(o.IfRevision, o.ExpectedRevision)
 	return preparedOperation{message: &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{
-		DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: o.Name, ExpectedRevision: o.ExpectedRevision},
-	}}}, nil
+		DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: o.Name, ExpectedRevision: revision},
+	}}}, err
 }
 
 func (o RevokeAccount) prepare() (preparedOperation, error) {
@@ -215,15 +232,17 @@ func (o RotateToken) prepare() (preparedOperation, error) {
 }
 
 func (o UpdateToken) prepare() (preparedOperation, error) {
+	revision, err := selectRevision(o.IfRevision, o.ExpectedRevision)
 	return preparedOperation{message: &tessalyv1.Operation{Kind: &tessalyv1.Operation_UpdateToken{
-		UpdateToken: &tessalyv1.UpdateTokenRequest{TokenId: o.TokenID, Document: o.Document, ExpectedRevision: o.ExpectedRevision},
-	}}}, validateTokenID(o.TokenID)
+		UpdateToken: &tessalyv1.UpdateTokenRequest{TokenId: o.TokenID, Document: o.Document, ExpectedRevision: revision},
+	}}}, cmp.Or(err, validateTokenID(o.TokenID))
 }
 
 func (o DeleteToken) prepare() (preparedOperation, error) {
+	revision, err := selectRevision(o.IfRevision, o.ExpectedRevision)
 	return preparedOperation{message: &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteToken{
-		DeleteToken: &tessalyv1.DeleteTokenRequest{TokenId: o.TokenID, ExpectedRevision: o.ExpectedRevision},
-	}}}, validateTokenID(o.TokenID)
+		DeleteToken: &tessalyv1.DeleteTokenRequest{TokenId: o.TokenID, ExpectedRevision: revision},
+	}}}, cmp.Or(err, validateTokenID(o.TokenID))
 }
 
 func (o RevokeToken) prepare() (preparedOperation, error) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,7 +13,6 @@ import (
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // Some protobuf libraries encode every field that a program has set.
@@ -58,14 +56,29 @@ func TestOversizedMessageLetsTheEarlierCallsOfItsStreamFinish(t *testing.T) {
 
 func TestZeroValuesFromAGeneratedStubAreRefused(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	revision := c.commitWrite(client.CreateAccount{Name: ledgerAccount, Scopes: []string{"read", "write"}}).Revision
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1"))
-	_, scopesErr := service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount, Scopes: []string{}})
-	_, clientErr := c.operator.Write(c.ctx, client.UpdateAccount{Name: ledgerAccount, Disabled: new(true), ExpectedRevision: 0})
-	_, revisionErr := service.DeleteAccount(c.ctx, &tessalyv1.DeleteAccountRequest{Name: ledgerAccount, ExpectedRevision: 0})
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, codes.InvalidArgument, status.Code(scopesErr))
-		assert.Equal(t, codes.InvalidArgument, status.Code(revisionErr))
-		assert.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(clientErr))
-	})
+	secret, tokenID := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
+	issueToken := func(scopes ...string) error {
+		request := &tessalyv1.IssueTokenRequest{RequestId: "issue", Account: ledgerAccount, TokenId: tokenID}
+		request.ScopeSubset = &tessalyv1.ScopeList{Scopes: scopes}
+		_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.IssueToken(c.ctx, request) })
+		return err
+	}
+	require.Equal(t, codes.InvalidArgument, status.Code(issueToken()))
+	require.NoError(t, issueToken("read"))
+	require.Equal(t, []string{"read"}, c.checkUntilAnswered(c.operator, secret).Scopes)
+
+	deleteAccount := func(requestID string, revision uint64) error {
+		request := &tessalyv1.DeleteAccountRequest{RequestId: requestID, Name: ledgerAccount, IfRevision: &revision}
+		_, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) { return service.DeleteAccount(c.ctx, request) })
+		return err
+	}
+	_, err := c.operator.Write(c.ctx, client.UpdateAccount{Name: ledgerAccount, Disabled: new(true), IfRevision: new(uint64)})
+	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err))
+	_, err = c.operator.Write(c.ctx, client.DeleteToken{TokenID: tokenID, IfRevision: &revision})
+	require.Equal(t, client.ReasonRevisionMismatch, client.ReasonOf(err))
+	require.Equal(t, codes.InvalidArgument, status.Code(deleteAccount("zero", 0)))
+	require.Equal(t, client.ReasonRevisionMismatch, client.ReasonOf(deleteAccount("other", revision+1)))
+	require.NoError(t, deleteAccount("current", revision))
 }

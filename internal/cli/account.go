@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 )
 
 func newAccountCommand(app *application) *cobra.Command {
@@ -71,7 +72,7 @@ func newAccountUpdateCommand(app *application) *cobra.Command {
   tessaly account update payments/prod/ledger --document-file policy.json --expected-revision 7`,
 		Args: requireArgument("NAME"),
 		RunE: func(command *cobra.Command, args []string) error {
-			operation := client.UpdateAccount{Name: args[0], ExpectedRevision: flags.expectedRevision}
+			operation := client.UpdateAccount{Name: args[0], IfRevision: flags.getIfRevision()}
 			if clearScopes || len(scopes) > 0 {
 				operation.Scopes = &scopes
 			}
@@ -119,7 +120,7 @@ func newAccountDisableCommand(app *application) *cobra.Command {
 	flags.registerExpectedRevision(command)
 	return addAccountWrite(app, command, &flags, func(name string) writePlan {
 		return writePlan{
-			operation: client.UpdateAccount{Name: name, Disabled: new(true), ExpectedRevision: flags.expectedRevision},
+			operation: client.UpdateAccount{Name: name, Disabled: new(true), IfRevision: flags.getIfRevision()},
 			summary:   "Disabled account " + name,
 		}
 	})
@@ -135,7 +136,7 @@ func newAccountEnableCommand(app *application) *cobra.Command {
 	flags.registerExpectedRevision(command)
 	return addAccountWrite(app, command, &flags, func(name string) writePlan {
 		return writePlan{
-			operation: client.UpdateAccount{Name: name, Disabled: new(false), ExpectedRevision: flags.expectedRevision},
+			operation: client.UpdateAccount{Name: name, Disabled: new(false), IfRevision: flags.getIfRevision()},
 			summary:   "Enabled account " + name,
 		}
 	})
@@ -151,7 +152,7 @@ func newAccountDeleteCommand(app *application) *cobra.Command {
 	flags.registerExpectedRevision(command)
 	return addAccountWrite(app, command, &flags, func(name string) writePlan {
 		return writePlan{
-			operation: client.DeleteAccount{Name: name, ExpectedRevision: flags.expectedRevision},
+			operation: client.DeleteAccount{Name: name, IfRevision: flags.getIfRevision()},
 			question:  fmt.Sprintf("Delete account %s and invalidate its tokens?", name),
 			summary:   "Deleted account " + name,
 		}
@@ -185,14 +186,14 @@ type accountOutput struct {
 	Revision   uint64    `json:"revision"`
 	CreateTime timestamp `json:"create_time"`
 	UpdateTime timestamp `json:"update_time"`
-	documentFields
+	importfile.DocumentFields
 }
 
 func newAccountOutput(account client.Account) accountOutput {
 	return accountOutput{
 		Name: account.Name, UID: formatUID(account.UID), State: formatState(account.State), Scopes: replaceNil(account.Scopes),
 		Revision: account.Revision, CreateTime: timestamp(account.CreateTime), UpdateTime: timestamp(account.UpdateTime),
-		documentFields: encodeDocument(account.Document),
+		DocumentFields: importfile.EncodeDocument(account.Document),
 	}
 }
 

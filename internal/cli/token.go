@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/cli/importfile"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/token"
 )
@@ -131,7 +132,7 @@ func newTokenUpdateCommand(app *application) *cobra.Command {
 	return addTokenWrite(app, command, &flags, func(tokenID string) (writePlan, error) {
 		document, err := flags.readDocument(app)
 		return writePlan{
-			operation: client.UpdateToken{TokenID: tokenID, Document: document, ExpectedRevision: flags.expectedRevision},
+			operation: client.UpdateToken{TokenID: tokenID, Document: document, IfRevision: flags.getIfRevision()},
 			summary:   "Updated token " + tokenID,
 		}, err
 	})
@@ -148,7 +149,7 @@ func newTokenDeleteCommand(app *application) *cobra.Command {
 	flags.registerExpectedRevision(command)
 	return addTokenWrite(app, command, &flags, func(tokenID string) (writePlan, error) {
 		return writePlan{
-			operation: client.DeleteToken{TokenID: tokenID, ExpectedRevision: flags.expectedRevision},
+			operation: client.DeleteToken{TokenID: tokenID, IfRevision: flags.getIfRevision()},
 			question:  fmt.Sprintf("Delete token %s?", tokenID),
 			summary:   "Deleted token " + tokenID,
 		}, nil
@@ -224,7 +225,7 @@ type tokenOutput struct {
 	Revision             uint64    `json:"revision"`
 	CreateTime           timestamp `json:"create_time"`
 	ExpireTime           timestamp `json:"expire_time"`
-	documentFields
+	importfile.DocumentFields
 }
 
 func newTokenOutput(record client.Token) tokenOutput {
@@ -233,7 +234,7 @@ func newTokenOutput(record client.Token) tokenOutput {
 		Scopes: replaceNil(record.Scopes), Audiences: replaceNil(record.Audiences), RevocationsPerMinute: record.RevocationsPerMinute,
 		WriteBytesPerMinute: record.WriteBytesPerMinute, Imported: record.Imported,
 		Revision: record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
-		documentFields: encodeDocument(record.Document),
+		DocumentFields: importfile.EncodeDocument(record.Document),
 	}
 }
 

@@ -313,7 +313,7 @@ func (r *tokenReissuer) recreateAccount(ctx context.Context, line *reissueLine, 
 		if line.lacksRevocation(live.RevocationSequence) || live.Revision != line.Revision && (!matchesLine || live.Disabled != line.Disabled) {
 			return live, newRejection("account=%q was changed or revoked again after the list was made; run 'tessaly vault revocations' again", live.Name)
 		}
-		operations = append(operations, client.DeleteAccount{Name: live.Name, ExpectedRevision: live.Revision})
+		operations = append(operations, client.DeleteAccount{Name: live.Name, IfRevision: new(live.Revision)})
 	case live.State != client.StateRevoked && matchesLine:
 		// Without a revision, the vault has recognized a reissue. A run of an earlier release has left only secrets.
 		if line.Revision != 0 && !r.accountLog.earlierUIDs[line.AccountUID] && !r.secrets.earlierAccounts[line.Account] {

@@ -30,6 +30,14 @@ func (f *writeFlags) registerExpectedRevision(command *cobra.Command) {
 	command.Flags().Uint64Var(&f.expectedRevision, "expected-revision", 0, "reject the write unless the record has this `revision`")
 }
 
+// getIfRevision returns nil without --expected-revision. positiveFlagNames refuses a zero.
+func (f *writeFlags) getIfRevision() *uint64 {
+	if f.expectedRevision == 0 {
+		return nil
+	}
+	return &f.expectedRevision
+}
+
 func (f *writeFlags) registerDocumentFile(command *cobra.Command) {
 	command.Flags().StringVar(&f.documentFile, "document-file", "", "`file` that holds the document, or - for stdin")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,6 +153,12 @@ func (c *writeCall) classifyRequest() (err error) {
 	}
 	if err := requestid.CheckTag(c.requestID, c.operations...); err != nil {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
+	}
+	// No program must come to rely on a field that another gateway would ignore.
+	if slices.ContainsFunc(c.operations, registry.ReliesOnPresenceField) {
+		if err := topology.RequireUpgraded(c.gateway.options.Topology.Get()); err != nil {
+			return err
+		}
 	}
 	if err := c.gateway.checkConnectionAge(c.ctx, c.arrival); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.ImportTokensRequest) (*tessalyv1.ImportTokensResponse, error) {
@@ -22,6 +23,11 @@ func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.Im
 	}
 	if err := registry.ValidateImport(request); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(request.GetTokens(), registry.ReliesOnScopeSubset) {
+		if err := topology.RequireUpgraded(g.options.Topology.Get()); err != nil {
+			return nil, err
+		}
 	}
 	if err := g.checkConnectionAge(ctx, arrival); err != nil {
 		return nil, err

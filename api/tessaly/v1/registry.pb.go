@@ -713,6 +713,7 @@ type UpdateAccountRequest struct {
 	Scopes           *ScopeList             `protobuf:"bytes,4,opt,name=scopes,proto3" json:"scopes,omitempty"`
 	Document         []byte                 `protobuf:"bytes,5,opt,name=document,proto3,oneof" json:"document,omitempty"`
 	Disabled         *bool                  `protobuf:"varint,6,opt,name=disabled,proto3,oneof" json:"disabled,omitempty"`
+	IfRevision       *uint64                `protobuf:"varint,7,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -789,11 +790,19 @@ func (x *UpdateAccountRequest) GetDisabled() bool {
 	return false
 }
 
+func (x *UpdateAccountRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type DeleteAccountRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RequestId        string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	ExpectedRevision uint64                 `protobuf:"varint,3,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
+	IfRevision       *uint64                `protobuf:"varint,4,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -845,6 +854,13 @@ func (x *DeleteAccountRequest) GetName() string {
 func (x *DeleteAccountRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
+	}
+	return 0
+}
+
+func (x *DeleteAccountRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
 	}
 	return 0
 }
@@ -917,8 +933,10 @@ type IssueTokenRequest struct {
 	RevocationsPerMinute uint32 `protobuf:"varint,8,opt,name=revocations_per_minute,json=revocationsPerMinute,proto3" json:"revocations_per_minute,omitempty"`
 	// The limit on the bytes that an admin token's writes add to the history. Zero selects the default.
 	WriteBytesPerMinute uint64 `protobuf:"varint,9,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Replaces scopes, where an empty list, such as an empty intersection, grants every scope. Here it is refused.
+	ScopeSubset   *ScopeList `protobuf:"bytes,10,opt,name=scope_subset,json=scopeSubset,proto3" json:"scope_subset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -1014,6 +1032,13 @@ func (x *IssueTokenRequest) GetWriteBytesPerMinute() uint64 {
 	return 0
 }
 
+func (x *IssueTokenRequest) GetScopeSubset() *ScopeList {
+	if x != nil {
+		return x.ScopeSubset
+	}
+	return nil
+}
+
 type RotateTokenRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1091,6 +1116,7 @@ type UpdateTokenRequest struct {
 	TokenId          string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	ExpectedRevision uint64                 `protobuf:"varint,3,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
 	Document         []byte                 `protobuf:"bytes,4,opt,name=document,proto3" json:"document,omitempty"`
+	IfRevision       *uint64                `protobuf:"varint,5,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1153,11 +1179,19 @@ func (x *UpdateTokenRequest) GetDocument() []byte {
 	return nil
 }
 
+func (x *UpdateTokenRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type DeleteTokenRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RequestId        string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	TokenId          string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	ExpectedRevision uint64                 `protobuf:"varint,3,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
+	IfRevision       *uint64                `protobuf:"varint,4,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1209,6 +1243,13 @@ func (x *DeleteTokenRequest) GetTokenId() string {
 func (x *DeleteTokenRequest) GetExpectedRevision() uint64 {
 	if x != nil {
 		return x.ExpectedRevision
+	}
+	return 0
+}
+
+func (x *DeleteTokenRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
 	}
 	return 0
 }
@@ -1533,8 +1574,10 @@ type ImportedToken struct {
 	Scopes    []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	Audiences []string `protobuf:"bytes,4,rep,name=audiences,proto3" json:"audiences,omitempty"`
 	// Rounded down to a second. Absent means no expiry, which reads report as 2106-02-07T06:28:14Z.
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	Document      []byte                 `protobuf:"bytes,6,opt,name=document,proto3" json:"document,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Document   []byte                 `protobuf:"bytes,6,opt,name=document,proto3" json:"document,omitempty"`
+	// As in IssueTokenRequest.
+	ScopeSubset   *ScopeList `protobuf:"bytes,7,opt,name=scope_subset,json=scopeSubset,proto3" json:"scope_subset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1650,13 @@ func (x *ImportedToken) GetExpireTime() *timestamppb.Timestamp {
 func (x *ImportedToken) GetDocument() []byte {
 	if x != nil {
 		return x.Document
+	}
+	return nil
+}
+
+func (x *ImportedToken) GetScopeSubset() *ScopeList {
+	if x != nil {
+		return x.ScopeSubset
 	}
 	return nil
 }
@@ -2898,7 +2948,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12\x1a\n" +
 	"\bdocument\x18\x04 \x01(\fR\bdocument\x12\x1a\n" +
-	"\bdisabled\x18\x05 \x01(\bR\bdisabled\"\x81\x02\n" +
+	"\bdisabled\x18\x05 \x01(\bR\bdisabled\"\xb7\x02\n" +
 	"\x14UpdateAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -2906,18 +2956,24 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\x12-\n" +
 	"\x06scopes\x18\x04 \x01(\v2\x15.tessaly.v1.ScopeListR\x06scopes\x12\x1f\n" +
 	"\bdocument\x18\x05 \x01(\fH\x00R\bdocument\x88\x01\x01\x12\x1f\n" +
-	"\bdisabled\x18\x06 \x01(\bH\x01R\bdisabled\x88\x01\x01B\v\n" +
+	"\bdisabled\x18\x06 \x01(\bH\x01R\bdisabled\x88\x01\x01\x12$\n" +
+	"\vif_revision\x18\a \x01(\x04H\x02R\n" +
+	"ifRevision\x88\x01\x01B\v\n" +
 	"\t_documentB\v\n" +
-	"\t_disabled\"v\n" +
+	"\t_disabledB\x0e\n" +
+	"\f_if_revision\"\xac\x01\n" +
 	"\x14DeleteAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
-	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\"I\n" +
+	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\x12$\n" +
+	"\vif_revision\x18\x04 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"I\n" +
 	"\x14RevokeAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xd1\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x8b\x03\n" +
 	"\x11IssueTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2928,25 +2984,33 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\taudiences\x18\x06 \x03(\tR\taudiences\x12\x1a\n" +
 	"\bdocument\x18\a \x01(\fR\bdocument\x124\n" +
 	"\x16revocations_per_minute\x18\b \x01(\rR\x14revocationsPerMinute\x123\n" +
-	"\x16write_bytes_per_minute\x18\t \x01(\x04R\x13writeBytesPerMinute\"\x9d\x01\n" +
+	"\x16write_bytes_per_minute\x18\t \x01(\x04R\x13writeBytesPerMinute\x128\n" +
+	"\fscope_subset\x18\n" +
+	" \x01(\v2\x15.tessaly.v1.ScopeListR\vscopeSubset\"\x9d\x01\n" +
 	"\x12RotateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12+\n" +
 	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12 \n" +
 	"\fnew_token_id\x18\x04 \x01(\tR\n" +
-	"newTokenId\"\x97\x01\n" +
+	"newTokenId\"\xcd\x01\n" +
 	"\x12UpdateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12+\n" +
 	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\x12\x1a\n" +
-	"\bdocument\x18\x04 \x01(\fR\bdocument\"{\n" +
+	"\bdocument\x18\x04 \x01(\fR\bdocument\x12$\n" +
+	"\vif_revision\x18\x05 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"\xb1\x01\n" +
 	"\x12DeleteTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12+\n" +
-	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\"w\n" +
+	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\x12$\n" +
+	"\vif_revision\x18\x04 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"w\n" +
 	"\x12RevokeTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
@@ -2980,7 +3044,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x12_withdrawn_accountB\x1a\n" +
 	"\x18_earlier_withdrawal_timeB\x12\n" +
 	"\x10_matched_nothingB\x10\n" +
-	"\x0e_attempt_nonce\"\xd0\x01\n" +
+	"\x0e_attempt_nonce\"\x8a\x02\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +
@@ -2988,7 +3052,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\taudiences\x18\x04 \x03(\tR\taudiences\x12;\n" +
 	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x1a\n" +
-	"\bdocument\x18\x06 \x01(\fR\bdocument\"a\n" +
+	"\bdocument\x18\x06 \x01(\fR\bdocument\x128\n" +
+	"\fscope_subset\x18\a \x01(\v2\x15.tessaly.v1.ScopeListR\vscopeSubset\"a\n" +
 	"\x13ImportTokensRequest\x121\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x19.tessaly.v1.ImportedTokenR\x06tokens\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"I\n" +
@@ -3205,77 +3270,79 @@ var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	39, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
 	6,  // 8: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
 	39, // 9: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	39, // 10: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	38, // 11: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
-	3,  // 12: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
-	2,  // 13: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	23, // 14: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
-	38, // 15: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	19, // 16: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	18, // 17: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	19, // 18: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	7,  // 19: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	8,  // 20: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	9,  // 21: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	10, // 22: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	11, // 23: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	12, // 24: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	13, // 25: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	14, // 26: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	15, // 27: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	16, // 28: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 29: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	22, // 30: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	24, // 31: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	27, // 32: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	24, // 33: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	29, // 34: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	18, // 35: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	18, // 36: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	31, // 37: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	4,  // 38: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	5,  // 39: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	7,  // 40: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	8,  // 41: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	9,  // 42: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	10, // 43: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	11, // 44: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	12, // 45: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	13, // 46: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	14, // 47: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	15, // 48: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	16, // 49: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 50: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	25, // 51: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	20, // 52: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	26, // 53: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	32, // 54: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	33, // 55: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	35, // 56: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	36, // 57: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	18, // 58: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 59: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 60: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	18, // 61: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	18, // 62: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	18, // 63: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	18, // 64: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	18, // 65: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	18, // 66: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	18, // 67: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	18, // 68: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	30, // 69: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	21, // 70: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	28, // 71: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 72: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	34, // 73: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 74: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	37, // 75: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	58, // [58:76] is the sub-list for method output_type
-	40, // [40:58] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 10: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
+	39, // 11: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	38, // 12: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 13: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
+	2,  // 14: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
+	23, // 15: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	38, // 16: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	6,  // 17: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
+	19, // 18: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	18, // 19: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	19, // 20: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	7,  // 21: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	8,  // 22: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	9,  // 23: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	10, // 24: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	11, // 25: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	12, // 26: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	13, // 27: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	14, // 28: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	15, // 29: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	16, // 30: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 31: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	22, // 32: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	24, // 33: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	27, // 34: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	24, // 35: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	29, // 36: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	18, // 37: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	18, // 38: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	31, // 39: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 40: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	5,  // 41: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	7,  // 42: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	8,  // 43: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	9,  // 44: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	10, // 45: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	11, // 46: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	12, // 47: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	13, // 48: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	14, // 49: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	15, // 50: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	16, // 51: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	17, // 52: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	25, // 53: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	20, // 54: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	26, // 55: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	32, // 56: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	33, // 57: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	35, // 58: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	36, // 59: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	18, // 60: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 61: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	18, // 62: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	18, // 63: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	18, // 64: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	18, // 65: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	18, // 66: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	18, // 67: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	18, // 68: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	18, // 69: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	18, // 70: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	30, // 71: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	21, // 72: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	28, // 73: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 74: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	34, // 75: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 76: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	37, // 77: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	60, // [60:78] is the sub-list for method output_type
+	42, // [42:60] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -3285,6 +3352,9 @@ func file_api_tessaly_v1_registry_proto_init() {
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tessaly_v1_registry_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),

@@ -172,6 +172,9 @@ func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, e
 	if e.mutationBytes >= maxMutationBytes {
 		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
 	}
+	if ReliesOnPresenceField(operation) {
+		return effect{}, errPresenceFieldIgnored
+	}
 	if err := e.checkNotLostRequest(operation); err != nil {
 		return effect{}, err
 	}

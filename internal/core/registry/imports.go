@@ -31,7 +31,8 @@ func ValidateImport(request *tessalyv1.ImportTokensRequest) error {
 func PrepareImport(imported *tessalyv1.ImportedToken) (token.ID, error) {
 	digest, err := ParseSHA256("sha256", imported.GetSha256())
 	err = cmp.Or(ValidateName(imported.GetAccount()), err,
-		normalizeScopes(&imported.Scopes), normalizeAudiences(&imported.Audiences), prepareDocument(&imported.Document))
+		prepareTokenScopes(imported.GetScopeSubset(), &imported.Scopes),
+		normalizeAudiences(&imported.Audiences), prepareDocument(&imported.Document))
 	if err != nil {
 		return token.ID{}, err
 	}

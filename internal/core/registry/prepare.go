@@ -87,7 +87,7 @@ func ValidateBatch(batch *tessalyv1.BatchWriteRequest) error {
 // audiences, compresses the document, and generates a token if the caller sent no ID. It must be called
 // once for each operation. Every error is INVALID_ARGUMENT.
 func PrepareOperation(operation *tessalyv1.Operation, now time.Time) (Prepared, error) {
-	if err := ValidateRequestID(GetRequestID(operation)); err != nil {
+	if err := cmp.Or(ValidateRequestID(GetRequestID(operation)), prepareRevision(operation)); err != nil {
 		return Prepared{}, err
 	}
 	switch {
@@ -154,7 +154,8 @@ func prepareUpdateAccount(request *tessalyv1.UpdateAccountRequest) (Prepared, er
 
 func prepareIssueToken(request *tessalyv1.IssueTokenRequest, now time.Time) (Prepared, error) {
 	prepared, err := routeByName(request.GetAccount())
-	err = cmp.Or(err, normalizeScopes(&request.Scopes), normalizeAudiences(&request.Audiences), prepareDocument(&request.Document))
+	err = cmp.Or(err, prepareTokenScopes(request.GetScopeSubset(), &request.Scopes),
+		normalizeAudiences(&request.Audiences), prepareDocument(&request.Document))
 	if err != nil {
 		return Prepared{}, err
 	}

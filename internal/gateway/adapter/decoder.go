@@ -22,12 +22,13 @@ import (
 var restrictingFields = []protoreflect.FullName{
 	"tessaly.v1.CheckRequest.scope", "tessaly.v1.CheckRequest.audience",
 	"tessaly.v1.IssueTokenRequest.scopes", "tessaly.v1.IssueTokenRequest.revocations_per_minute", "tessaly.v1.ImportedToken.scopes",
+	"tessaly.v1.IssueTokenRequest.scope_subset", "tessaly.v1.ImportedToken.scope_subset",
 	"tessaly.v1.KeyRange.prefix", "tessaly.v1.KeyRange.start", "tessaly.v1.KeyRange.end",
 	"tessaly.v1.RestoreSpecification.changed_by_principal",
 }
 
 func isRestrictingField(field protoreflect.FieldDescriptor) bool {
-	return field.Name() == "expected_revision" || slices.Contains(restrictingFields, field.FullName())
+	return field.Name() == "expected_revision" || field.Name() == "if_revision" || slices.Contains(restrictingFields, field.FullName())
 }
 
 func newZeroValueError(name string) error {

@@ -11,7 +11,8 @@ import (
 
 func TestIgnoredInputIsRefused(t *testing.T) {
 	for _, request := range []struct{ method, target, body, expectedMessage string }{
-		{http.MethodDelete, "/v1/accounts/a/b?expected_revison=3", "", "expected one of [request_id expected_revision]"},
+		{http.MethodDelete, "/v1/accounts/a/b?expected_revison=3", "", "expected one of [request_id expected_revision if_revision]"},
+		{http.MethodPatch, "/v1/accounts/a", `{"disabled": true, "if_revision": null}`, "if_revision is zero"},
 		{http.MethodDelete, "/v1/tokens/id?revision=3", "", "unknown query parameter"},
 		{http.MethodDelete, "/v1/accounts/a?name=b", "", "unknown query parameter"},
 		{http.MethodDelete, "/v1/nodes/a1?dry_run=true", "", "takes no query parameter"},
