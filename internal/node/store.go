@@ -70,6 +70,7 @@ func (n *node) buildStoreOptions() store.Options {
 			Multiplexer:      n.pool.Multiplexer(),
 			AuthorizeStore:   n.authorizeStore,
 			ValidateVoters:   func(_ uint32, voters []uint64) error { return placement.ValidateVoters(n.topology, voters) },
+			ShareZone:        n.topology.ShareZone,
 			CanLead:          n.canLead,
 			IsStopping:       n.stopping.Load,
 			ElectionTimeout:  n.config.Raft.ElectionTimeout.Duration,

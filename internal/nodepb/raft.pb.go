@@ -1444,11 +1444,13 @@ type ReplicaReport struct {
 	Leading  bool   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The applied configuration, at the applied index.
 	Applied *VoterSet `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
-	// The voters that each unapplied configuration entry adds.
+	// For each unapplied configuration entry, the voters that it adds, and as incoming_store_ids all voters after it.
 	Pending []*VoterSet `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The nonce that the caller's store has deposited, if no other incarnation of it has asked since, and the
 	// configuration is unchanged.
-	SealNonce     uint64 `protobuf:"fixed64,7,opt,name=seal_nonce,json=sealNonce,proto3" json:"seal_nonce,omitempty"`
+	SealNonce uint64 `protobuf:"fixed64,7,opt,name=seal_nonce,json=sealNonce,proto3" json:"seal_nonce,omitempty"`
+	// The replica had been verified, so the report covers everything that its store has promised.
+	Verified      bool `protobuf:"varint,8,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,13 +1534,20 @@ func (x *ReplicaReport) GetSealNonce() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
 type VoterSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	StoreIds []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// store_ids is the union of a joint configuration's two voter sets.
 	Joint bool `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
-	// The two voter sets of a joint configuration. Only ReplicaRecord.applied_voters has them, unless an earlier version wrote it.
+	// The two voter sets of a joint configuration. An earlier release may have left them out.
 	IncomingStoreIds []uint64 `protobuf:"fixed64,4,rep,packed,name=incoming_store_ids,json=incomingStoreIds,proto3" json:"incoming_store_ids,omitempty"`
 	OutgoingStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=outgoing_store_ids,json=outgoingStoreIds,proto3" json:"outgoing_store_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1974,7 +1983,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12known_incarnations\x18\x06 \x03(\v27.tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x02\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
@@ -1983,7 +1992,8 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\v2\x19.tessaly.node.v1.VoterSetR\aapplied\x123\n" +
 	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\x12\x1d\n" +
 	"\n" +
-	"seal_nonce\x18\a \x01(\x06R\tsealNonce\"\xaf\x01\n" +
+	"seal_nonce\x18\a \x01(\x06R\tsealNonce\x12\x1a\n" +
+	"\bverified\x18\b \x01(\bR\bverified\"\xaf\x01\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +

@@ -166,3 +166,10 @@ func (c *Cache) updateLocked(topology *nodepb.Topology) error {
 	close(previous.replaced)
 	return nil
 }
+
+// ShareZone reports whether both stores are members, and in the same zone.
+func (c *Cache) ShareZone(firstID, secondID uint64) bool {
+	first, isMember := c.NodeByStoreID(firstID)
+	second, _ := c.NodeByStoreID(secondID)
+	return isMember && first.GetZone() == second.GetZone()
+}

@@ -42,7 +42,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		if !slices.Contains(placed.StoreIds, options.Self.StoreId) {
 			continue
 		}
-		if replica := options.Host.Replica(uint32(group)); replica == nil || !replica.HasDurableVoters(placed.StoreIds) {
+		if replica := options.Host.Replica(uint32(group)); replica == nil || !replica.IsDurableVoterAmong(placed.StoreIds) {
 			response.UnsettledGroups = append(response.UnsettledGroups, uint32(group))
 		}
 	}

@@ -136,18 +136,50 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 // is older. A leader makes no difference: on a starved store it can outlast its quorum by seconds.
 func (s inventory) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
 	newest := s.findSurvivor(group).GetReplicas()[group]
-	return newest != nil && s.staysWithoutQuorum(group, placed) &&
-		!mayHaveCommitted(newest, func(storeID uint64) bool { return s.describeAbsence(group, placed, names, storeID) != "" })
+	isAbsent := func(storeID uint64) bool { return s.describeAbsence(group, placed, names, storeID) != "" }
+	return newest != nil && s.staysWithoutQuorum(group, placed) && !mayHaveCommitted(newest, isAbsent) && !mayBeTrustedToo(newest, isAbsent)
 }
 
-// staysWithoutQuorum reports whether the group lacks a quorum, and the stores that answered cannot verify each other.
+// mayBeTrustedToo reports whether the absent stores are half of the replica's voters, and enough for an epoch of their own.
+func mayBeTrustedToo(replica *nodepb.InspectedReplica, isAbsent func(storeID uint64) bool) bool {
+	presentCount := len(slices.DeleteFunc(slices.Clone(replica.GetVoters()), isAbsent))
+	return presentCount > 1 && 2*presentCount == len(replica.GetVoters())
+}
+
+// staysWithoutQuorum reports whether the group lacks a quorum, and too few of the stores that answered can verify each other.
 func (s inventory) staysWithoutQuorum(group uint32, placed *nodepb.GroupPlacement) bool {
 	if !s.lacksQuorum(group, placed, false) {
 		return false
 	}
 	newest := s.findSurvivor(group).GetReplicas()[group]
-	return newest == nil || !s.hasAnswered(s.listAwaitedVoters(group, newest)) ||
+	return newest == nil || !s.canVerifyQuorum(group, placed, newest) ||
 		s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
+}
+
+// canVerifyQuorum reports whether a majority of the voters is verified, or will be by the stores that answered.
+func (s inventory) canVerifyQuorum(group uint32, placed *nodepb.GroupPlacement, newest *nodepb.InspectedReplica) bool {
+	voterSets := [][]uint64{newest.Voters, newest.OutgoingVoters}
+	for _, answer := range s {
+		for _, logged := range answer.GetReplicas()[group].GetLoggedVoters() {
+			if logged.GetIndex() > newest.AppliedIndex {
+				voterSets = append(voterSets, logged.GetStoreIds())
+			}
+		}
+	}
+	replies := multiraft.Replies{
+		HasReplied: func(storeID uint64) bool { return s.findStore(storeID) != nil },
+		IsVerified: func(storeID uint64) bool {
+			replica := s.findStore(storeID).GetReplicas()[group]
+			return replica.GetVerified() && hasState(replica, placed)
+		},
+		ShareZone: func(firstID, secondID uint64) bool {
+			return s.findStore(firstID).GetNode().GetZone() == s.findStore(secondID).GetNode().GetZone()
+		},
+	}
+	return getConfiguration(newest).HasQuorum(func(storeID uint64) bool {
+		replies.StoreID = storeID
+		return replies.IsVerified(storeID) || replies.HasReplied(storeID) && replies.CanVerify(voterSets)
+	})
 }
 
 // describeAbsence says why a store's replica of the group cannot be trusted, or returns "" if it can.
@@ -199,19 +231,6 @@ func mayHaveCommitted(replica *nodepb.InspectedReplica, include func(storeID uin
 	return replica.GetLogUnreadable() || slices.ContainsFunc(listVoterSets(replica), func(voters []uint64) bool {
 		return multiraft.Configuration{Voters: voters}.HasQuorum(include)
 	})
-}
-
-// listAwaitedVoters returns the stores whose reports an unverified replica waits for.
-func (s inventory) listAwaitedVoters(group uint32, newest *nodepb.InspectedReplica) []uint64 {
-	voters := slices.Concat(newest.Voters, newest.OutgoingVoters)
-	for _, answer := range s {
-		for _, logged := range answer.GetReplicas()[group].GetLoggedVoters() {
-			if logged.GetIndex() > newest.AppliedIndex {
-				voters = append(voters, logged.GetStoreIds()...)
-			}
-		}
-	}
-	return voters
 }
 
 func (s inventory) isVaultUnknown() bool {

@@ -26,15 +26,15 @@ func (r *Replica) FindCommitIndex() uint64 {
 	return max(r.hardState.Commit, r.findDurableCommitIndex())
 }
 
-// HasDurableVoters reports whether exactly these stores vote in the replica's configuration, after a power loss too.
-func (r *Replica) HasDurableVoters(voters []uint64) bool {
+// IsDurableVoterAmong reports whether this store votes in the replica's configuration and only storeIDs do, after a power loss too.
+func (r *Replica) IsDurableVoterAmong(storeIDs []uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	actual, isJoint := r.applied.Configuration.Voters, r.applied.Configuration.IsJoint()
 	if recorded := r.record.AppliedVoters; recorded.GetIndex() > r.applied.Index {
 		actual, isJoint = recorded.StoreIds, recorded.Joint
 	}
-	return r.unsyncedVoterRecordCount == 0 && !isJoint && slices.Equal(actual, sortUnique(voters))
+	return r.unsyncedVoterRecordCount == 0 && !isJoint && slices.ContainsFunc(actual, r.isSelf) && len(subtractIDs(actual, storeIDs)) == 0
 }
 
 // annotatePreVote adds the applied index and its term, in fields that Raft does not use in a pre-vote. It requires r.mutex.

@@ -23,7 +23,7 @@ func replaceTwoVoters(t *testing.T) (c *testCluster, voters []uint64) {
 	c.moveLeader(testGroup, 1)
 	c.changeConfiguration(voters, nil)
 	for _, id := range voters {
-		waitUntil(t, "the voters are durable", func() bool { return c.stores[id].getReplica().HasDurableVoters(voters) })
+		waitUntil(t, "the voters are durable", func() bool { return c.stores[id].getReplica().IsDurableVoterAmong(voters) })
 	}
 	for _, s := range c.stores {
 		s.isIsolated.Store(true)
@@ -65,16 +65,16 @@ func TestVotersAreNotDurableBeforeTheirRecordIs(t *testing.T) {
 	t.Parallel()
 	c, voters := startGroup(t, 3, nil), []uint64{1, 2, 3}
 	host, r := c.stores[1].host, c.stores[1].getReplica()
-	require.True(t, r.HasDurableVoters(voters))
-	require.False(t, r.HasDurableVoters([]uint64{1, 2, 4}))
+	require.True(t, r.IsDurableVoterAmong(voters))
+	require.False(t, r.IsDurableVoterAmong([]uint64{1, 2, 4}))
 	host.SetSyncDelay(time.Hour)
 	defer host.SetSyncDelay(0)
 	r.mutex.Lock()
 	r.recordVoters(r.applied.Index)
 	r.mutex.Unlock()
-	require.False(t, r.HasDurableVoters(voters))
+	require.False(t, r.IsDurableVoterAmong(voters))
 	host.SetSyncDelay(0)
-	waitUntil(t, "the voters are durable", func() bool { return r.HasDurableVoters(voters) })
+	waitUntil(t, "the voters are durable", func() bool { return r.IsDurableVoterAmong(voters) })
 }
 
 // The old voters have applied the end of the joint configuration, so they cannot campaign, and have logged a further entry, so

@@ -51,13 +51,29 @@ func (c Configuration) HasQuorum(include func(storeID uint64) bool) bool {
 }
 
 func hasMajority(voters []uint64, include func(storeID uint64) bool) bool {
-	count := 0
-	for _, storeID := range voters {
+	return countStores(voters, include) > len(voters)/2
+}
+
+func countStores(storeIDs []uint64, include func(storeID uint64) bool) (count int) {
+	for _, storeID := range storeIDs {
 		if include(storeID) {
 			count++
 		}
 	}
-	return count > len(voters)/2
+	return count
+}
+
+func subtractIDs(storeIDs, removedIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(storeIDs), func(storeID uint64) bool { return slices.Contains(removedIDs, storeID) })
+}
+
+// toVoterSet describes the configuration as applied at index.
+func (c Configuration) toVoterSet(index uint64) *nodepb.VoterSet {
+	set := &nodepb.VoterSet{Index: index, StoreIds: c.listVoters(), Joint: c.IsJoint()}
+	if set.Joint {
+		set.IncomingStoreIds, set.OutgoingStoreIds = c.Voters, c.OutgoingVoters
+	}
+	return set
 }
 
 func sortUnique(storeIDs []uint64) []uint64 {

@@ -24,7 +24,8 @@ type Claim struct {
 	Term  uint64
 	// WitnessID, if not zero, is a store whose ReadConfirmableTerm returned between 1 and Term. If it forms
 	// a quorum with this store, the claim is decided at once. The outcome then holds for the earlier of that
-	// reading and the ConfirmLeadership call.
+	// reading and the ConfirmLeadership call. It does not count toward a larger quorum, because the claim lacks what it knew
+	// of the other members' incarnations.
 	WitnessID uint64
 	// WitnessIncarnation is the witness's incarnation, and LeaderIncarnation the highest one of this store that the
 	// witness knew after that reading. The witness does not count if either process has been superseded.
@@ -112,6 +113,8 @@ type confirmationRound struct {
 	report          func([]Confirmation)
 	claims          []pendingClaim
 	unreportedCount int
+	// checkedIncarnations are those of the last discardSupersededConfirmations.
+	checkedIncarnations *KnownIncarnations
 }
 
 // confirmer runs the rounds on the goroutines of its callers. It calls no callback under its mutex.
@@ -147,8 +150,9 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 		pending := pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, view: c.findLeaderView(claim)}
 		if pending.view != nil {
 			pending.confirmers = pending.getVoterBit(h.options.StoreID)
-			if !h.incarnations.isSuperseded(claim.WitnessID, claim.WitnessIncarnation) && claim.LeaderIncarnation <= h.incarnations.getOwn() {
-				pending.confirmers |= pending.getVoterBit(claim.WitnessID)
+			if withWitness := pending.confirmers | pending.getVoterBit(claim.WitnessID); pending.HasQuorum(withWitness) &&
+				!h.incarnations.isSuperseded(claim.WitnessID, claim.WitnessIncarnation) && claim.LeaderIncarnation <= h.incarnations.getOwn() {
+				pending.confirmers = withWitness
 			}
 		}
 		if c.decideClaim(&pending, false) {
@@ -160,7 +164,7 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 	if len(undecided) > 0 {
 		c.rounds[c.nextNumber] = &confirmationRound{
 			deadline: time.Now().Add(roundTimeoutFactor * h.options.ElectionTimeout),
-			report:   report, claims: undecided, unreportedCount: len(undecided),
+			report:   report, claims: undecided, unreportedCount: len(undecided), checkedIncarnations: h.GetKnownIncarnations(),
 		}
 		c.stageRequests(c.nextNumber, undecided)
 		c.nextNumber++
@@ -201,12 +205,15 @@ func (c *confirmer) findLeaderView(claim Claim) *termView {
 	return nil
 }
 
-func (c *confirmer) receiveResponse(storeID uint64, response *nodepb.ConfirmationResponse) {
+func (c *confirmer) receiveResponse(storeID, incarnation uint64, response *nodepb.ConfirmationResponse) {
 	var outcomes []Confirmation
 	c.mutex.Lock()
 	round := c.rounds[response.Round]
-	if round != nil && round.countAnswers(storeID, response.Confirmed) {
-		outcomes = c.takeOutcomes(response.Round, round, false)
+	if round != nil {
+		round.discardSupersededConfirmations(c.host.GetKnownIncarnations())
+		if !round.checkedIncarnations.supersedes(storeID, incarnation) && round.countAnswers(storeID, response.Confirmed) {
+			outcomes = c.takeOutcomes(response.Round, round, false)
+		}
 	}
 	c.mutex.Unlock()
 	if len(outcomes) > 0 {

@@ -18,10 +18,12 @@ const verificationRoundCount = 2
 // performs no I/O and reads no clock.
 type verification struct {
 	storeID uint64
+	// shareZone is Options.ShareZone.
+	shareZone func(firstID, secondID uint64) bool
 	// incarnation is the store's. A report counts only if its sender has seen no higher one.
 	incarnation uint64
-	// isResuming means that the replica was verified in this incarnation, or bootstrapped in the store's first. Every
-	// voter would know of a later one, so the report of one suffices.
+	// isResuming means that the replica was verified in this incarnation, or bootstrapped in the store's first. It then
+	// only has to rule out a later one.
 	isResuming bool
 	// seal, if set, names the only store that need know of a later incarnation.
 	seal *nodepb.Seal
@@ -43,10 +45,10 @@ type verification struct {
 	tail *tailCopy
 }
 
-func newVerification(storeID uint64, own *nodepb.ReplicaReport) *verification {
+func newVerification(storeID uint64, own *nodepb.ReplicaReport, shareZone func(firstID, secondID uint64) bool) *verification {
 	q := &verification{
 		storeID: storeID, replied: map[uint64]bool{}, reports: map[uint64]*nodepb.ReplicaReport{}, contacts: map[uint64]bool{},
-		positions: map[uint64]raftlog.Position{},
+		positions: map[uint64]raftlog.Position{}, shareZone: shareZone,
 	}
 	q.addReport(storeID, 0, own)
 	return q
@@ -62,9 +64,20 @@ func (q *verification) isComplete() bool { return q.round == verificationRoundCo
 
 // canResume reports whether the replica has lost nothing, and may start as it is.
 func (q *verification) canResume() bool {
-	return q.isSealConfirmed() || q.isResuming && (q.round > 0 || slices.ContainsFunc(q.listVoters(), func(storeID uint64) bool {
-		return storeID != q.storeID && q.replied[storeID] && (q.seal == nil || storeID == q.seal.WitnessStoreId)
-	}))
+	if q.isSealConfirmed() {
+		return true
+	}
+	voterSets, _ := q.listVoterSets()
+	return q.isResuming && (q.round > 0 ||
+		q.describeReplies(q.replied).excludeLaterIncarnation(voterSets) && (q.seal == nil || q.replied[q.seal.WitnessStoreId]))
+}
+
+func (q *verification) describeReplies(replied map[uint64]bool) Replies {
+	return Replies{
+		StoreID: q.storeID, ShareZone: q.shareZone,
+		HasReplied: func(storeID uint64) bool { return replied[storeID] },
+		IsVerified: func(storeID uint64) bool { return q.reports[storeID].GetVerified() },
+	}
 }
 
 // isSealConfirmed reports whether the witness has confirmed that no replica has started from this disk or another copy since the seal.
@@ -88,29 +101,43 @@ func (q *verification) addReport(storeID uint64, requestRound int, report *nodep
 			q.newestPosition = q.positions[sourceID]
 		}
 	}
-	for !q.isComplete() && (q.haveAllVotersReplied() || q.isConfirmedNonVoter()) {
+	for !q.isComplete() && (q.canVerifyWith(q.replied) || q.isConfirmedNonVoter()) {
 		q.round++
 		clear(q.replied)
 	}
 }
 
-// listVoters returns the voters of the newest applied configuration and of all later changes.
-func (q *verification) listVoters() []uint64 {
+// listVoterSets returns the voter sets of the newest applied configuration and of all later changes. Unless isExact, a report
+// of an earlier release has only listed their members.
+func (q *verification) listVoterSets() (sets [][]uint64, isExact bool) {
 	var newest *nodepb.VoterSet
 	for _, report := range q.reports {
 		if report.GetApplied().GetIndex() > newest.GetIndex() {
 			newest = report.GetApplied()
 		}
 	}
-	voters := slices.Clone(newest.GetStoreIds())
+	sets, isExact = [][]uint64{newest.GetIncomingStoreIds(), newest.GetOutgoingStoreIds()}, true
+	if len(newest.GetIncomingStoreIds()) == 0 {
+		sets, isExact = [][]uint64{newest.GetStoreIds()}, !newest.GetJoint()
+	}
 	for _, report := range q.reports {
 		for _, pending := range report.GetPending() {
-			if pending.GetIndex() > newest.GetIndex() {
-				voters = append(voters, pending.GetStoreIds()...)
+			switch {
+			case pending.GetIndex() <= newest.GetIndex():
+			case len(pending.GetIncomingStoreIds()) == 0:
+				sets, isExact = append(sets, pending.GetStoreIds()), false
+			default:
+				sets = append(sets, pending.GetIncomingStoreIds())
 			}
 		}
 	}
-	return sortUnique(voters)
+	return sets, isExact
+}
+
+// listVoters returns the members of listVoterSets.
+func (q *verification) listVoters() []uint64 {
+	sets, _ := q.listVoterSets()
+	return sortUnique(slices.Concat(sets...))
 }
 
 // listLogSources returns the stores whose logs cover what is or may still be committed: the voters, and a leader that has not
@@ -139,11 +166,11 @@ func (q *verification) listRecipients() []uint64 {
 	return slices.DeleteFunc(recipients, func(storeID uint64) bool { return storeID == q.storeID })
 }
 
-// haveAllVotersReplied requires every other voter, not just enough to intersect each quorum: a
-// candidate or leader that has not replied may still complete a quorum with this replica's old vote
-// or acknowledgement. With three voters the two conditions are the same.
-func (q *verification) haveAllVotersReplied() bool {
-	return len(q.listVoters()) > 0 && len(q.listAwaitedStores()) == 0
+// canVerifyWith reports whether the replies of these stores complete a round.
+func (q *verification) canVerifyWith(replied map[uint64]bool) bool {
+	sets, isExact := q.listVoterSets()
+	replies, voters := q.describeReplies(replied), slices.Concat(sets...)
+	return len(voters) > 0 && (replies.includeAll(voters) || isExact && replies.CanVerify(sets))
 }
 
 // isConfirmedNonVoter lets a learner start while a voter is down, as it must to replace that voter.
@@ -154,7 +181,7 @@ func (q *verification) isConfirmedNonVoter() bool {
 		report := q.reports[storeID]
 		voters := report.GetApplied().GetStoreIds()
 		if report.GetLeading() && report.GetTerm() == q.highestTerm && len(report.GetPending()) == 0 && !report.GetApplied().GetJoint() &&
-			!slices.Contains(voters, q.storeID) && hasMajority(voters, func(voterID uint64) bool { return q.replied[voterID] }) {
+			!slices.Contains(voters, q.storeID) && q.describeReplies(q.replied).includeMajority(voters) {
 			return true
 		}
 	}

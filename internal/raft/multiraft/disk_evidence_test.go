@@ -24,7 +24,7 @@ func buildTestReport(voterCount, term, logIndex uint64) *nodepb.ReplicaReport {
 // its own fsync. Only a second reply of store 3 shows that entry.
 func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 	withoutEntry, withEntry := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
-	q := newVerification(1, withoutEntry)
+	q := newVerification(1, withoutEntry, shareTestZone)
 	q.addReport(3, 0, withoutEntry)
 	q.addReport(2, 0, withoutEntry)
 	q.addReport(2, q.round, withoutEntry)
@@ -37,23 +37,10 @@ func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 	require.Equal(t, getReportedPosition(withEntry), floor)
 }
 
-// Three replies of four intersect every quorum, but leader 5 may still complete one with the lost acknowledgement.
-func TestVerificationAwaitsEveryOtherVoter(t *testing.T) {
-	report := buildTestReport(5, 2, 5)
-	q := newVerification(1, report)
-	for range verificationRoundCount {
-		for storeID := uint64(2); storeID <= 4; storeID++ {
-			q.addReport(storeID, q.round, report)
-		}
-	}
-	require.False(t, q.isComplete())
-	require.Equal(t, []uint64{5}, q.listAwaitedStores())
-}
-
 // Store 2 has won term 3 with a vote that store 1 has lost, and no log shows that term. A second vote in it could elect store 3.
 func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
 	older := buildTestReport(3, 2, 5)
-	q := newVerification(1, older)
+	q := newVerification(1, older, shareTestZone)
 	for round := range verificationRoundCount {
 		q.addReport(2, round, buildTestReport(3, 3, 5))
 		q.addReport(3, round, older)
@@ -69,7 +56,7 @@ func TestVoteFloorCoversARemovedVoterOnlyWhileItLeads(t *testing.T) {
 	for isLeading, expectedIndex := range map[bool]uint64{true: 6, false: 5} {
 		current, removed := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
 		removed.Leading = isLeading
-		q := newVerification(1, current)
+		q := newVerification(1, current, shareTestZone)
 		q.addReport(4, 0, removed)
 		require.Equal(t, expectedIndex, q.newestPosition.Index)
 		require.Equal(t, isLeading, slices.Contains(q.listRecipients(), 4))

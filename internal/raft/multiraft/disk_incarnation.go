@@ -131,7 +131,7 @@ func (i *incarnations) getHighest(storeID uint64) uint64 { return i.known.Load()
 
 // isSuperseded is false for the incarnation zero, which a version without incarnations sends.
 func (i *incarnations) isSuperseded(storeID, incarnation uint64) bool {
-	return incarnation != 0 && incarnation < i.getHighest(storeID)
+	return i.known.Load().supersedes(storeID, incarnation)
 }
 
 // use reports whether evidence that was collected in incarnation still counts, and if so fixes the incarnation.

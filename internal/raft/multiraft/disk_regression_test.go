@@ -20,7 +20,7 @@ func TestHeartbeatCommitsNoEntryThatTheFollowerLacks(t *testing.T) {
 
 	replica.receiveMessage(&raftpb.Message{
 		Type: raftpb.MsgHeartbeat.Enum(), From: &leader.id, To: &follower.id, Term: &term, Commit: &lostIndex, LogTerm: &term,
-	})
+	}, leader.host.incarnations.getOwn())
 	replica.flushLocking()
 	require.Less(t, replica.Status().CommitIndex, lostIndex)
 }

@@ -35,8 +35,18 @@ type tailCopy struct {
 	isWriting bool
 	// isAbandoned means that the replica needs a snapshot or a long catch-up, which only a leader provides.
 	isAbandoned bool
-	// isReading holds the stores with a call in progress, and isUnable those that have lacked the entries.
-	isReading, isUnable map[uint64]bool
+	// isReading holds the stores with a call in progress, isUnable those that have lacked the entries, and hasFailed those
+	// whose last call has failed.
+	isReading, isUnable, hasFailed map[uint64]bool
+}
+
+// shouldRestartWithoutSources reports whether every store that may have the tail has failed, and the reports of the others
+// would complete a new verification.
+func (q *verification) shouldRestartWithoutSources() bool {
+	mayServe := func(storeID uint64) bool { return !q.tail.isUnable[storeID] && !q.tail.hasFailed[storeID] }
+	hasFailed := func(storeID uint64) bool { return q.tail.hasFailed[storeID] }
+	return q.tail != nil && !q.tail.isWriting && !slices.ContainsFunc(q.listLogSources(), mayServe) &&
+		slices.ContainsFunc(q.listAwaitedStores(), hasFailed) && q.canVerifyWith(q.tail.isUnable)
 }
 
 // continueTailCopy asks the peers for entries, and returns false once the complete verification may conclude. Every peer is
@@ -44,7 +54,7 @@ type tailCopy struct {
 func (v *diskVerifier) continueTailCopy(q *verification) bool {
 	last, voters := v.replica.log.LastPosition(), q.listVoters()
 	if q.tail == nil {
-		q.tail = &tailCopy{cursor: last, isReading: map[uint64]bool{}, isUnable: map[uint64]bool{q.storeID: true}}
+		q.tail = &tailCopy{cursor: last, isReading: map[uint64]bool{}, isUnable: map[uint64]bool{q.storeID: true}, hasFailed: map[uint64]bool{}}
 	}
 	if q.tail.isWriting {
 		return true
@@ -69,7 +79,7 @@ func (v *diskVerifier) copyTailChunk(q *verification, storeID uint64, cursor raf
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tail := q.tail
-	delete(tail.isReading, storeID)
+	tail.isReading[storeID], tail.hasFailed[storeID] = false, err != nil
 	switch {
 	case v.verification != q || tail.isWriting || tail.cursor != cursor:
 		return

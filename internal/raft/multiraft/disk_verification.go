@@ -52,7 +52,7 @@ type diskVerifier struct {
 // startVerification requires the replica's mutex.
 func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
 	r := v.replica
-	v.verification, v.startTime = newVerification(r.host.options.StoreID, own), time.Now()
+	v.verification, v.startTime = newVerification(r.host.options.StoreID, own, r.host.options.ShareZone), time.Now()
 	incarnation := r.host.incarnations.getOwn()
 	v.verification.incarnation, v.verification.seal = incarnation, r.record.Seal
 	v.verification.isResuming = r.isIntactIn(incarnation) || r.record.Seal.GetIncarnation() == incarnation
@@ -100,10 +100,7 @@ func (r *Replica) recordVoters(index uint64) {
 	if index <= r.record.AppliedVoters.GetIndex() {
 		return
 	}
-	r.record.AppliedVoters = &nodepb.VoterSet{Index: index, StoreIds: r.configuration.listVoters(), Joint: r.configuration.IsJoint()}
-	if recorded := r.record.AppliedVoters; recorded.Joint {
-		recorded.IncomingStoreIds, recorded.OutgoingStoreIds = r.configuration.Voters, r.configuration.OutgoingVoters
-	}
+	r.record.AppliedVoters = r.configuration.toVoterSet(index)
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
 		r.unsyncedVoterRecordCount++
@@ -179,7 +176,7 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 	q := v.verification
 	switch {
 	case q == nil:
-	case q.incarnation != r.host.incarnations.getOwn():
+	case q.incarnation != r.host.incarnations.getOwn(), q.shouldRestartWithoutSources():
 		v.startVerification(q.reports[q.storeID])
 		wakeup.Signal(r.host.verifierSignal)
 	case !q.canResume() && !q.isComplete():
@@ -282,6 +279,7 @@ func (h *Host) inspectReplica(group uint32) (*nodepb.ReplicaReport, error) {
 		return &nodepb.ReplicaReport{}, nil
 	}
 	var applied AppliedState
+	isVerified := r != nil && r.IsVerified() // It is read first, so that the report has the result of the verification.
 	if r != nil {
 		applied = r.getApplied()
 	}
@@ -289,7 +287,7 @@ func (h *Host) inspectReplica(group uint32) (*nodepb.ReplicaReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	report.Leading = r != nil && r.isLeading(report.Term)
+	report.Verified, report.Leading = isVerified, r != nil && r.isLeading(report.Term)
 	return report, nil
 }
 
@@ -298,7 +296,7 @@ var errLogChanged = errors.New("the log changed during the inspection")
 // buildReport reads the record last, because a concurrent removal moves everything into it.
 func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaReport, error) {
 	last := log.LastPosition()
-	pending, err := listPendingVoters(log, applied.Index)
+	pending, err := listPendingVoters(log, applied.Index, applied.Configuration.Voters)
 	if err != nil {
 		return nil, err
 	}
@@ -311,7 +309,7 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 	}
 	report := &nodepb.ReplicaReport{
 		Term: log.HardState().Term, LogTerm: last.Term, LogIndex: last.Index, Pending: pending,
-		Applied: &nodepb.VoterSet{Index: applied.Index, StoreIds: applied.Configuration.listVoters(), Joint: applied.Configuration.IsJoint()},
+		Applied: applied.Configuration.toVoterSet(applied.Index),
 	}
 	final := record.FinalReport
 	for _, recorded := range []*nodepb.VoterSet{final.GetApplied(), record.AppliedVoters} {
@@ -325,20 +323,13 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 	return report, nil
 }
 
-// loggedChange is a configuration change in a replica's log.
-type loggedChange struct {
-	index          uint64
-	added, removed []uint64
-}
-
-// readLoggedChanges returns how each configuration change after appliedIndex changes the voters.
-func readLoggedChanges(log *raftlog.Group, appliedIndex uint64) ([]loggedChange, error) {
+// listPendingVoters returns ReplicaReport.Pending for a log that has these incoming voters at appliedIndex.
+func listPendingVoters(log *raftlog.Group, appliedIndex uint64, voters []uint64) (pending []*nodepb.VoterSet, err error) {
 	indexes := log.FindConfigurationIndexes(appliedIndex)
 	if log.FirstIndex() > appliedIndex+1 {
 		return nil, errLogChanged
 	}
-	changes := make([]loggedChange, len(indexes))
-	for position, index := range indexes {
+	for _, index := range indexes {
 		entries, err := log.ReadEntries(index, index+1, 0)
 		if err != nil {
 			return nil, err
@@ -350,24 +341,16 @@ func readLoggedChanges(log *raftlog.Group, appliedIndex uint64) ([]loggedChange,
 		if err != nil {
 			return nil, err
 		}
-		change := &changes[position]
-		change.index = index
+		var added, removed []uint64
 		for _, single := range decoded.GetChanges() {
 			if single.GetType() == raftpb.ConfChangeAddNode {
-				change.added = append(change.added, single.GetNodeId())
+				added = append(added, single.GetNodeId())
 			} else {
-				change.removed = append(change.removed, single.GetNodeId())
+				removed = append(removed, single.GetNodeId())
 			}
 		}
+		voters = subtractIDs(sortUnique(slices.Concat(voters, added)), removed)
+		pending = append(pending, &nodepb.VoterSet{Index: index, StoreIds: added, IncomingStoreIds: voters})
 	}
-	return changes, nil
-}
-
-// listPendingVoters returns the voters that each configuration change after appliedIndex adds.
-func listPendingVoters(log *raftlog.Group, appliedIndex uint64) (pending []*nodepb.VoterSet, err error) {
-	changes, err := readLoggedChanges(log, appliedIndex)
-	for _, change := range changes {
-		pending = append(pending, &nodepb.VoterSet{Index: change.index, StoreIds: change.added})
-	}
-	return pending, err
+	return pending, nil
 }

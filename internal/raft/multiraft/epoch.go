@@ -3,7 +3,6 @@ package multiraft
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -62,12 +61,10 @@ func (r *Replica) Inspect() *nodepb.InspectedReplica {
 // InspectWithLog is Inspect with the voters of the configuration changes that are only in the log.
 func (r *Replica) InspectWithLog() *nodepb.InspectedReplica {
 	inspected, configurationIndex := r.inspectState()
-	changes, err := readLoggedChanges(r.log, configurationIndex)
+	pending, err := listPendingVoters(r.log, configurationIndex, inspected.Voters)
 	inspected.LogUnreadable = err != nil
-	voters := inspected.Voters
-	for _, change := range changes {
-		voters = slices.DeleteFunc(sortUnique(slices.Concat(voters, change.added)), func(storeID uint64) bool { return slices.Contains(change.removed, storeID) })
-		inspected.LoggedVoters = append(inspected.LoggedVoters, &nodepb.VoterSet{Index: change.index, StoreIds: voters})
+	for _, change := range pending {
+		inspected.LoggedVoters = append(inspected.LoggedVoters, &nodepb.VoterSet{Index: change.Index, StoreIds: change.IncomingStoreIds})
 	}
 	return inspected
 }

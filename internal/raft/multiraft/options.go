@@ -21,8 +21,8 @@ const (
 	MaxProposalSize = raftlog.MaxEntrySize
 	// MaxMessageSize is the receive limit that the node listener's gRPC server needs, in bytes.
 	MaxMessageSize = MaxProposalSize + 4<<20
-	// MaxMemberCount bounds the voters and learners of one group.
-	MaxMemberCount = 16
+	// MaxMemberCount bounds the voters and learners of one group. Nine voters can all be moving.
+	MaxMemberCount = 18
 
 	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
 	DefaultElectionTimeout = 200 * time.Millisecond
@@ -54,7 +54,7 @@ type Options struct {
 	OpenStateMachine func(replica *Replica) (StateMachine, error)
 
 	// RuntimeDirectory holds the high-water mark that proves, within one boot, that Directory is not
-	// an older copy. If it is empty or not on tmpfs, every restart needs replies from all other voters.
+	// an older copy. If it is empty or not on tmpfs, every restart needs the reports of the other voters.
 	RuntimeDirectory string
 	// IsNewStore means that this process has created StoreID, so no other has used it.
 	IsNewStore bool
@@ -66,6 +66,9 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
 	ValidateVoters func(group uint32, voters []uint64) error
+	// ShareZone reports whether two stores' disks may be rolled back together. It must not block or call the host.
+	// By default each store is a zone of its own.
+	ShareZone func(firstID, secondID uint64) bool
 	// CanLead is polled several times per election timeout and must not block. While it returns
 	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
 	CanLead func() bool
@@ -133,6 +136,9 @@ func (o *Options) normalize() error {
 	}
 	if o.CanLead == nil {
 		o.CanLead = func() bool { return true }
+	}
+	if o.ShareZone == nil {
+		o.ShareZone = func(firstID, secondID uint64) bool { return firstID == secondID }
 	}
 	if o.ValidateVoters == nil {
 		o.ValidateVoters = func(uint32, []uint64) error { return nil }

@@ -65,6 +65,8 @@ type Replica struct {
 	// isDiverged is set by markDiverged.
 	isDiverged bool
 
+	// checkedIncarnations are those of the last discardSupersededResponses.
+	checkedIncarnations *KnownIncarnations
 	// heldSeals has the seal that each peer has last deposited.
 	heldSeals map[uint64]*heldSeal
 

@@ -43,6 +43,9 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if header.FromStoreId == 0 || header.FromStoreId == h.options.StoreID {
 		return status.Errorf(codes.InvalidArgument, "from_store_id=%016x, expected another store", header.FromStoreId)
 	}
+	if header.ProcessId == 0 {
+		return status.Errorf(codes.InvalidArgument, "from_store_id=%016x has process_id=0, expected a nonzero one", header.FromStoreId)
+	}
 	if err := h.options.AuthorizeStore(ctx, header.FromStoreId); err != nil {
 		return status.Errorf(codes.PermissionDenied, "from_store_id=%016x: %v", header.FromStoreId, err)
 	}
@@ -138,7 +141,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 		b.peer.controlLink.enqueue(outgoing{response: response})
 	}
 	for _, response := range batch.ConfirmationResponses {
-		b.host.confirmer.receiveResponse(b.header.FromStoreId, response)
+		b.host.confirmer.receiveResponse(b.header.FromStoreId, b.header.Incarnation, response)
 	}
 	if health := batch.Health; health != nil {
 		report := decodeHealth(health)
@@ -151,7 +154,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 			return err
 		}
 		if r := b.host.Replica(encoded.Group); r != nil {
-			r.receiveMessage(message)
+			r.receiveMessage(message, b.header.Incarnation)
 			b.stepped[r] = struct{}{}
 		} else if message.GetType() == raftpb.MsgHeartbeat {
 			select {

@@ -11,10 +11,14 @@ import (
 
 // Every method in this file requires r.mutex, except receiveMessage and flushLocking.
 
-// receiveMessage steps a peer's message. The caller flushes after the last message of its batch.
-func (r *Replica) receiveMessage(message *raftpb.Message) {
+// receiveMessage steps a message that a peer sent in incarnation. The caller flushes after the last message of its batch.
+func (r *Replica) receiveMessage(message *raftpb.Message, incarnation uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// Another stream may have brought a later incarnation since checkIncarnation.
+	if r.discardSupersededResponses(); r.checkedIncarnations.supersedes(message.GetFrom(), incarnation) {
+		return
+	}
 	if r.verifier.verification != nil {
 		r.verifier.verification.addContact(message.GetFrom())
 	}
