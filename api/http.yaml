@@ -39,6 +39,7 @@ http:
     - {selector: tessaly.v1.ClusterService.GetNodeStatus, get: /v1/node}
     - {selector: tessaly.v1.ClusterService.GetClusterStatus, get: /v1/cluster}
     - {selector: tessaly.v1.ClusterService.Bootstrap, post: "/v1/cluster:bootstrap", body: "*"}
+    - {selector: tessaly.v1.ClusterService.SetVotersPerZone, post: "/v1/cluster:setVotersPerZone", body: "*"}
     - {selector: tessaly.v1.ClusterService.AddNode, post: /v1/nodes, body: "*"}
     - {selector: tessaly.v1.ClusterService.DrainNode, post: "/v1/nodes/{name}:drain", body: "*"}
     - {selector: tessaly.v1.ClusterService.RemoveNode, delete: "/v1/nodes/{name}"}

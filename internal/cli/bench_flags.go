@@ -12,7 +12,7 @@ import (
 )
 
 // localClusterFlags describe the benchmark's own cluster, so they contradict --config.
-var localClusterFlags = []string{"no-vault", "shards", "nodes-per-zone", "gateways-per-zone", "zone-rtt", "server-binary"}
+var localClusterFlags = []string{"no-vault", "shards", "nodes-per-zone", "voters-per-zone", "gateways-per-zone", "zone-rtt", "server-binary"}
 
 // benchSettings holds the flags that the bench commands share.
 type benchSettings struct {
@@ -59,6 +59,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.BoolVar(&cluster.DisableVault, "no-vault", false, "own cluster: run no vault")
 	flags.IntVar(&cluster.ShardCount, "shards", cluster.ShardCount, "own cluster: number of shards")
 	flags.IntVar(&cluster.NodesPerZone, "nodes-per-zone", cluster.NodesPerZone, "own cluster: nodes that are gateway and store")
+	flags.IntVar(&cluster.VotersPerZone, "voters-per-zone", 1, "own cluster: voters of each shard in each zone; sets the default of --nodes-per-zone")
 	flags.IntVar(&cluster.GatewaysPerZone, "gateways-per-zone", 0, "own cluster: gateway-only nodes, which then take all the traffic")
 	flags.DurationVar(&cluster.ZoneRTT, "zone-rtt", cluster.ZoneRTT, "own cluster: round trip between zones")
 	flags.IntVar(&options.CoresPerGateway, "gateway-cores", 0, "own cluster: confine each gateway to this many cores")
@@ -86,6 +87,9 @@ func (s *benchSettings) buildOptions(app *application, command *cobra.Command) (
 	options.VaultProfileFile, options.OpenVault = app.vaultConfigPath, app.openBenchVault
 	if flags.Changed("fault-duration") && options.Fault != benchmark.FaultIsolateVault {
 		return options, newUsageError("--fault-duration requires --fault %s; every other fault lasts until the end", benchmark.FaultIsolateVault)
+	}
+	if !flags.Changed("nodes-per-zone") {
+		options.Cluster.NodesPerZone = max(options.Cluster.VotersPerZone, 1)
 	}
 	if flags.Changed("tokens") && !flags.Changed("accounts") {
 		// Keep the standard number of tokens per account.

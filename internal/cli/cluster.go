@@ -35,6 +35,7 @@ func newClusterCommand(app *application) *cobra.Command {
 		newAddNodeCommand(app),
 		newDrainNodeCommand(app),
 		newRemoveNodeCommand(app),
+		newSetVotersPerZoneCommand(app),
 		newTrustDiskCommand(app),
 	)
 	return command
@@ -67,6 +68,7 @@ type bootstrapOutput struct {
 	ClusterID           string `json:"cluster_id"`
 	ShardCount          uint32 `json:"shard_count"`
 	NodeCount           uint32 `json:"node_count"`
+	VotersPerZone       uint32 `json:"voters_per_zone"`
 	AlreadyBootstrapped bool   `json:"already_bootstrapped"`
 }
 
@@ -91,6 +93,8 @@ formed cluster. The default timeout is 1m.`,
 		},
 	}
 	command.Flags().Uint32Var(&request.ShardCount, "shards", 0, "number of shards, fixed for the life of the cluster (default 12)")
+	command.Flags().Uint32Var(&request.VotersPerZone, "voters-per-zone", 0,
+		"voters of each shard in each zone, 1 to 3 (default 2 if every zone has two stores, otherwise 1)")
 	return command
 }
 
@@ -106,12 +110,15 @@ func runBootstrap(ctx context.Context, app *application, cluster tessalyv1.Clust
 	if err != nil {
 		return err
 	}
-	result := bootstrapOutput{response.ClusterId, response.ShardCount, response.NodeCount, response.AlreadyBootstrapped && !wasUnformed}
+	result := bootstrapOutput{
+		response.ClusterId, response.ShardCount, response.NodeCount, max(response.VotersPerZone, 1), response.AlreadyBootstrapped && !wasUnformed,
+	}
 	return app.printResult(result, func(output io.Writer) {
 		state := "is bootstrapped"
 		if result.AlreadyBootstrapped {
 			state = "was already bootstrapped"
 		}
 		fmt.Fprintf(output, "cluster %s %s: %d nodes, %d shards\n", result.ClusterID, state, result.NodeCount, result.ShardCount)
+		fmt.Fprintf(output, "voters per zone: %d\n", result.VotersPerZone)
 	})
 }

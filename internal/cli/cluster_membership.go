@@ -60,7 +60,9 @@ func newDrainNodeCommand(app *application) *cobra.Command {
 		Use:   "drain-node NAME",
 		Short: "Move every replica off a store",
 		Long: `Move every replica off a store, which may be down, and wait until it has none. The move continues if the
-command is interrupted. It is refused if fewer than three zones would keep a store, so add a replacement first.`,
+command is interrupted. It is refused if fewer than three zones would keep a store, so add a replacement first.
+With several voters per zone and no spare store there, the zone stays one voter short until a store is added. That is
+refused if two zones would then be no majority.`,
 		Example: `  tessaly cluster drain-node a1
   tessaly cluster drain-node a1 --cancel`,
 		Args: cobra.ExactArgs(1),

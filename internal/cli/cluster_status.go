@@ -20,12 +20,14 @@ const statusPollInterval = 500 * time.Millisecond
 
 // clusterStatusOutput is the JSON form of a ClusterStatus. Unlike protojson it prints integers as numbers.
 type clusterStatusOutput struct {
-	ClusterID       string             `json:"cluster_id"`
-	TopologyVersion uint64             `json:"topology_version"`
-	Healthy         bool               `json:"healthy"`
-	Nodes           []nodeStatusOutput `json:"nodes"`
-	Shards          []groupOutput      `json:"shards"`
-	Metadata        *groupOutput       `json:"metadata"`
+	ClusterID       string                `json:"cluster_id"`
+	TopologyVersion uint64                `json:"topology_version"`
+	Healthy         bool                  `json:"healthy"`
+	VotersPerZone   uint32                `json:"voters_per_zone"`
+	FaultTolerance  *faultToleranceOutput `json:"fault_tolerance"`
+	Nodes           []nodeStatusOutput    `json:"nodes"`
+	Shards          []groupOutput         `json:"shards"`
+	Metadata        *groupOutput          `json:"metadata"`
 }
 
 type nodeStatusOutput struct {
@@ -142,6 +144,7 @@ func (app *application) pollClusterStatus(ctx context.Context, describeRemaining
 func newClusterStatusOutput(status *tessalyv1.ClusterStatus) *clusterStatusOutput {
 	result := &clusterStatusOutput{
 		ClusterID: status.ClusterId, TopologyVersion: status.TopologyVersion, Healthy: status.Metadata.GetLeader() != "", Shards: []groupOutput{},
+		VotersPerZone: status.VotersPerZone, FaultTolerance: newFaultToleranceOutput(status.FaultTolerance),
 	}
 	for _, node := range status.Nodes {
 		result.Nodes = append(result.Nodes, newNodeStatusOutput(node))
@@ -205,7 +208,11 @@ func (s *clusterStatusOutput) printText(output io.Writer) {
 	} else if !s.Healthy {
 		state = "degraded"
 	}
-	printFields(output, field{"cluster", s.ClusterID}, field{"state", state})
+	fields := []field{{"cluster", s.ClusterID}, {"state", state}}
+	if s.FaultTolerance != nil {
+		fields = append(fields, field{"voters", fmt.Sprint(s.VotersPerZone, " per zone")}, field{"survives", s.FaultTolerance.String()})
+	}
+	printFields(output, fields...)
 
 	var nodeRows, problemRows, groupRows [][]string
 	for _, node := range s.Nodes {

@@ -40,8 +40,8 @@ func newTrustDiskCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trust-disk [NAME]...",
 		Short: "End the wait of rebooted stores for a voter that is down",
-		Long: `After a reboot, a store votes only once every other voter has confirmed that its disk is not an older copy. If one
-is down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
+		Long: `After a reboot, a store votes only once enough other voters have confirmed that its disk is not an older copy. If they
+are down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
 stores, or all. A disk may be an older copy after all, so the shards are quarantined until the absent voters return without
 further writes, or until 'tessaly recovery accept'. Writes and revocations work meanwhile.`,
 		Example: `  tessaly cluster trust-disk --dry-run

@@ -81,7 +81,8 @@ started, paused nodes are resumed and the network is healed; its configuration s
 	}
 	addDirectoryFlag(command, &options.Directory)
 	flags := command.Flags()
-	flags.IntVar(&options.NodesPerZone, "nodes-per-zone", 0, "nodes in each zone that are gateway and store (default 1)")
+	flags.IntVar(&options.NodesPerZone, "nodes-per-zone", 0, "nodes in each zone that are gateway and store (default: --voters-per-zone)")
+	flags.IntVar(&options.VotersPerZone, "voters-per-zone", 0, "voters of each shard in each zone, 1 to 3 (default 1)")
 	flags.IntVar(&options.GatewaysPerZone, "gateways-per-zone", 0, "additional nodes in each zone that are only gateways")
 	flags.IntVar(&options.ShardCount, "shards", 0, fmt.Sprintf("number of shards (default %d)", devcluster.DefaultShardCount))
 	flags.DurationVar(&options.ZoneRTT, "zone-rtt", devcluster.DefaultZoneRTT, "round trip added between zones")

@@ -81,6 +81,7 @@ With --upgrade-from the default is no fault, and then no check of a client with 
 	flags.Uint64Var(&settings.options.Seed, "seed", 0, "selects the faults and each client's requests (default random)")
 	flags.StringSliceVar(&settings.faults, "faults", []string{"default"}, "comma-separated `list` of faults, or default, all or none")
 	flags.IntVar(&settings.cluster.NodesPerZone, "nodes-per-zone", 1, "stores in each zone of the local cluster")
+	flags.IntVar(&settings.cluster.VotersPerZone, "voters-per-zone", 1, "voters of each shard in each zone; sets the default of --nodes-per-zone")
 	flags.IntVar(&settings.cluster.GatewaysPerZone, "gateways-per-zone", 0, "additional nodes in each zone that are only gateways")
 	flags.BoolVar(&settings.cluster.EnableLeases, "leases", false, "start the local cluster with leases (default true with --upgrade-from)")
 	flags.StringVar(&settings.cluster.Binary, "server-binary", "", "run the local cluster with this tessaly `executable`")
@@ -99,6 +100,9 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	flags := command.Flags()
 	if !flags.Changed("seed") {
 		s.options.Seed = rand.Uint64N(maxRandomSeed)
+	}
+	if !flags.Changed("nodes-per-zone") {
+		s.cluster.NodesPerZone = max(s.cluster.VotersPerZone, 1)
 	}
 	s.options.Progress, s.cluster.Progress = app.stderr, app.stderr
 	if s.options.IsUpgrade = s.upgradeFrom != ""; s.options.IsUpgrade {
@@ -121,12 +125,12 @@ func (s *verifySettings) validate(app *application, command *cobra.Command) (err
 	case app.configPath == "" && (app.vaultConfigPath != "" || app.endpoint != ""):
 		return newUsageError("--vault-config and --endpoint require --config")
 	case app.configPath == "":
-		s.options.Faults, err = fault.ParseNames(s.faults, s.cluster.NodesPerZone)
+		s.options.Faults, err = fault.ParseNames(s.faults, s.cluster.NodesPerZone, s.cluster.VotersPerZone)
 		return withExitCode(exitUsage, err)
 	case flags.Changed("gateways-per-zone") || flags.Changed("leases") || s.cluster.Binary != "":
 		return newUsageError("--gateways-per-zone, --leases, --server-binary and --upgrade-from need a local cluster, so they exclude --config")
-	case flags.Changed("nodes-per-zone") || flags.Changed("faults") && strings.Join(s.faults, ",") != "none":
-		return newUsageError("--faults and --nodes-per-zone need a local cluster; with --config, faults come from outside")
+	case flags.Changed("nodes-per-zone") || flags.Changed("voters-per-zone") || flags.Changed("faults") && strings.Join(s.faults, ",") != "none":
+		return newUsageError("--faults, --voters-per-zone and --nodes-per-zone need a local cluster; with --config, faults come from outside")
 	default:
 		return nil
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
@@ -88,7 +89,7 @@ func (s *clusterService) Bootstrap(ctx context.Context, request *tessalyv1.Boots
 	if _, err := s.node.authorizeOperator(ctx); err != nil {
 		return nil, err
 	}
-	return s.node.placement.Bootstrap(ctx, request.ShardCount)
+	return s.node.placement.Bootstrap(ctx, request)
 }
 
 func (s *clusterService) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest) (*tessalyv1.ChangeMembershipResponse, error) {
@@ -105,6 +106,11 @@ func (s *clusterService) DrainNode(ctx context.Context, request *tessalyv1.Drain
 
 func (s *clusterService) RemoveNode(ctx context.Context, request *tessalyv1.RemoveNodeRequest) (*tessalyv1.ChangeMembershipResponse, error) {
 	return s.changeMembership(ctx, "remove", request.Name, func() (*nodepb.Topology, error) { return s.node.placement.RemoveNode(ctx, request) })
+}
+
+func (s *clusterService) SetVotersPerZone(ctx context.Context, request *tessalyv1.SetVotersPerZoneRequest) (*tessalyv1.ChangeMembershipResponse, error) {
+	action := fmt.Sprint("set voters_per_zone=", request.VotersPerZone)
+	return s.changeMembership(ctx, action, "", func() (*nodepb.Topology, error) { return s.node.placement.SetVotersPerZone(ctx, request) })
 }
 
 func (s *clusterService) changeMembership(

@@ -148,7 +148,8 @@ func (n *node) listReplicaProblems(groups unhealthyGroups) []string {
 	}
 	if len(groups.unverified) > 0 {
 		names := slices.Compact(placement.NameStores(n.topology, groups.awaited))
-		problems = append(problems, fmt.Sprintf("%s: waiting for stores %v to confirm that this disk is not an older copy", describeGroups(groups.unverified), names))
+		problems = append(problems, fmt.Sprintf("%s: waiting for stores %v to confirm that this disk is not an older copy; %s",
+			describeGroups(groups.unverified), names, n.describeVerificationRemedy()))
 	}
 	if len(groups.joining) > 0 {
 		problems = append(problems, describeGroups(groups.joining)+": the store is still joining")
@@ -157,6 +158,14 @@ func (n *node) listReplicaProblems(groups unhealthyGroups) []string {
 		problems = append(problems, describeGroups(groups.leaderless)+": no reachable leader")
 	}
 	return problems
+}
+
+func (n *node) describeVerificationRemedy() string {
+	const remedy = "start them, or run 'tessaly cluster trust-disk'"
+	if placement.GetVotersPerZone(n.topology.Get()) > 1 {
+		return remedy
+	}
+	return remedy + ". With 'tessaly cluster set-voters-per-zone 2', one dead store causes no such wait"
 }
 
 // describeGroups names Raft groups as the SHARD column of 'tessaly cluster status' does.

@@ -145,6 +145,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 	if current != nil {
 		groups := n.summarizeGroups(placement.ListGroups(current), result.Nodes)
 		result.Metadata, result.Shards = groups[placement.MetadataGroup], groups[placement.MetadataGroup+1:]
+		result.VotersPerZone, result.FaultTolerance = uint32(placement.GetVotersPerZone(current)), placement.AssessFaultTolerance(result)
 		reportLaggingVoters(result.Nodes)
 	}
 	return result

@@ -114,7 +114,7 @@ type ProbeResponse struct {
 	LatestTime   int64 `protobuf:"fixed64,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// Less than half of store.minimum_free_space is free.
 	OutOfSpace bool `protobuf:"varint,11,opt,name=out_of_space,json=outOfSpace,proto3" json:"out_of_space,omitempty"`
-	// The groups that are placed on this store, and whose placement it has not durably recorded as the voters.
+	// The groups that are placed on this store, and of which it has not durably recorded that it votes and only placed stores do.
 	UnsettledGroups []uint32 `protobuf:"varint,12,rep,packed,name=unsettled_groups,json=unsettledGroups,proto3" json:"unsettled_groups,omitempty"`
 	// The vault's backlog in each of the store's shard replicas, by group.
 	Backlogs map[uint32]*ArchiveBacklog `protobuf:"bytes,13,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -564,6 +564,7 @@ type TopologyChange struct {
 	//	*TopologyChange_UpdateNode
 	//	*TopologyChange_DrainNode
 	//	*TopologyChange_RemoveNode
+	//	*TopologyChange_SetVotersPerZone
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -642,6 +643,15 @@ func (x *TopologyChange) GetRemoveNode() *v1.RemoveNodeRequest {
 	return nil
 }
 
+func (x *TopologyChange) GetSetVotersPerZone() *v1.SetVotersPerZoneRequest {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_SetVotersPerZone); ok {
+			return x.SetVotersPerZone
+		}
+	}
+	return nil
+}
+
 type isTopologyChange_Change interface {
 	isTopologyChange_Change()
 }
@@ -663,6 +673,10 @@ type TopologyChange_RemoveNode struct {
 	RemoveNode *v1.RemoveNodeRequest `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type TopologyChange_SetVotersPerZone struct {
+	SetVotersPerZone *v1.SetVotersPerZoneRequest `protobuf:"bytes,5,opt,name=set_voters_per_zone,json=setVotersPerZone,proto3,oneof"`
+}
+
 func (*TopologyChange_AddNode) isTopologyChange_Change() {}
 
 func (*TopologyChange_UpdateNode) isTopologyChange_Change() {}
@@ -670,6 +684,8 @@ func (*TopologyChange_UpdateNode) isTopologyChange_Change() {}
 func (*TopologyChange_DrainNode) isTopologyChange_Change() {}
 
 func (*TopologyChange_RemoveNode) isTopologyChange_Change() {}
+
+func (*TopologyChange_SetVotersPerZone) isTopologyChange_Change() {}
 
 // MetadataEntry is a log entry or the snapshot of the metadata group.
 type MetadataEntry struct {
@@ -779,7 +795,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	"member_ids\x18\x03 \x03(\x06R\tmemberIds\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
-	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\"\x89\x02\n" +
+	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\"\xdf\x02\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\badd_node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\aaddNode\x128\n" +
 	"\vupdate_node\x18\x02 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\n" +
@@ -787,7 +803,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	"drain_node\x18\x03 \x01(\v2\x1c.tessaly.v1.DrainNodeRequestH\x00R\tdrainNode\x12@\n" +
 	"\vremove_node\x18\x04 \x01(\v2\x1d.tessaly.v1.RemoveNodeRequestH\x00R\n" +
-	"removeNodeB\b\n" +
+	"removeNode\x12T\n" +
+	"\x13set_voters_per_zone\x18\x05 \x01(\v2#.tessaly.v1.SetVotersPerZoneRequestH\x00R\x10setVotersPerZoneB\b\n" +
 	"\x06change\"F\n" +
 	"\rMetadataEntry\x125\n" +
 	"\btopology\x18\x01 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology2\xf3\x01\n" +
@@ -812,23 +829,24 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 
 var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_nodepb_membership_proto_goTypes = []any{
-	(*ProbeRequest)(nil),            // 0: tessaly.node.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 1: tessaly.node.v1.ProbeResponse
-	(*ComparedShards)(nil),          // 2: tessaly.node.v1.ComparedShards
-	(*StoreSpace)(nil),              // 3: tessaly.node.v1.StoreSpace
-	(*ArchiveBacklog)(nil),          // 4: tessaly.node.v1.ArchiveBacklog
-	(*LedGroup)(nil),                // 5: tessaly.node.v1.LedGroup
-	(*TopologyChange)(nil),          // 6: tessaly.node.v1.TopologyChange
-	(*MetadataEntry)(nil),           // 7: tessaly.node.v1.MetadataEntry
-	nil,                             // 8: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	nil,                             // 9: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	(*Contradiction)(nil),           // 10: tessaly.node.v1.Contradiction
-	(*Node)(nil),                    // 11: tessaly.node.v1.Node
-	(*Topology)(nil),                // 12: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),     // 13: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),    // 14: tessaly.v1.RemoveNodeRequest
-	(*v1.GetNodeStatusRequest)(nil), // 15: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),           // 16: tessaly.v1.NodeStatus
+	(*ProbeRequest)(nil),               // 0: tessaly.node.v1.ProbeRequest
+	(*ProbeResponse)(nil),              // 1: tessaly.node.v1.ProbeResponse
+	(*ComparedShards)(nil),             // 2: tessaly.node.v1.ComparedShards
+	(*StoreSpace)(nil),                 // 3: tessaly.node.v1.StoreSpace
+	(*ArchiveBacklog)(nil),             // 4: tessaly.node.v1.ArchiveBacklog
+	(*LedGroup)(nil),                   // 5: tessaly.node.v1.LedGroup
+	(*TopologyChange)(nil),             // 6: tessaly.node.v1.TopologyChange
+	(*MetadataEntry)(nil),              // 7: tessaly.node.v1.MetadataEntry
+	nil,                                // 8: tessaly.node.v1.ProbeResponse.BacklogsEntry
+	nil,                                // 9: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	(*Contradiction)(nil),              // 10: tessaly.node.v1.Contradiction
+	(*Node)(nil),                       // 11: tessaly.node.v1.Node
+	(*Topology)(nil),                   // 12: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),        // 13: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),       // 14: tessaly.v1.RemoveNodeRequest
+	(*v1.SetVotersPerZoneRequest)(nil), // 15: tessaly.v1.SetVotersPerZoneRequest
+	(*v1.GetNodeStatusRequest)(nil),    // 16: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 17: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	10, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
@@ -844,21 +862,22 @@ var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	11, // 10: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
 	13, // 11: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
 	14, // 12: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	12, // 13: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 14: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	0,  // 15: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	12, // 16: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	6,  // 17: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	15, // 18: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 19: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	12, // 20: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	12, // 21: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	16, // 22: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 13: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
+	12, // 14: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 15: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	0,  // 16: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	12, // 17: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	6,  // 18: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	16, // 19: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 20: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	12, // 21: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	12, // 22: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	17, // 23: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -872,6 +891,7 @@ func file_internal_nodepb_membership_proto_init() {
 		(*TopologyChange_UpdateNode)(nil),
 		(*TopologyChange_DrainNode)(nil),
 		(*TopologyChange_RemoveNode)(nil),
+		(*TopologyChange_SetVotersPerZone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

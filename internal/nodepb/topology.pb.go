@@ -37,7 +37,9 @@ type Topology struct {
 	// The name of each store that was replaced by one at another node address, by its earlier address.
 	FormerAddresses map[string]string `protobuf:"bytes,12,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The stores that a forced recovery has given up, and that have not answered since.
-	LostStoreIds  []uint64 `protobuf:"fixed64,13,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	LostStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	// How many voters each group should have in each of its three zones. Zero means one.
+	VotersPerZone uint32 `protobuf:"varint,20,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *Topology) GetLostStoreIds() []uint64 {
 		return x.LostStoreIds
 	}
 	return nil
+}
+
+func (x *Topology) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
 }
 
 type Node struct {
@@ -552,7 +561,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xf6\x03\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\x9e\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -564,7 +573,8 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\v2\x1f.tessaly.node.v1.GroupPlacementR\bmetadata\x12(\n" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12Y\n" +
 	"\x10former_addresses\x18\f \x03(\v2..tessaly.node.v1.Topology.FormerAddressesEntryR\x0fformerAddresses\x12$\n" +
-	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x1aB\n" +
+	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x12&\n" +
+	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x02\n" +

@@ -50,6 +50,13 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VotersPerZone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersPerZone))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.LostStoreIds) > 0 {
 		for iNdEx := len(m.LostStoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -546,6 +553,9 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	if len(m.LostStoreIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LostStoreIds)*8)) + len(m.LostStoreIds)*8
+	}
+	if m.VotersPerZone != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VotersPerZone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1123,6 +1133,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreIds", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2526,6 +2555,25 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreIds", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -249,10 +249,14 @@ type ClusterStatus struct {
 	// In name order.
 	Nodes []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// shards[i] describes shard i.
-	Shards        []*GroupStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Metadata      *GroupStatus   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards   []*GroupStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Metadata *GroupStatus   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Zero before the bootstrap.
+	VotersPerZone uint32 `protobuf:"varint,6,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	// Unset before the bootstrap.
+	FaultTolerance *FaultTolerance `protobuf:"bytes,7,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -320,6 +324,93 @@ func (x *ClusterStatus) GetMetadata() *GroupStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetFaultTolerance() *FaultTolerance {
+	if x != nil {
+		return x.FaultTolerance
+	}
+	return nil
+}
+
+// FaultTolerance lists the further failures that every group would survive now, each by itself and with no operator.
+type FaultTolerance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many stores may fail at once, whichever they are.
+	StoreCount uint32 `protobuf:"varint,1,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	// Any one zone may fail.
+	Zone bool `protobuf:"varint,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Any one zone may fail together with any other store.
+	ZoneAndStore bool `protobuf:"varint,3,opt,name=zone_and_store,json=zoneAndStore,proto3" json:"zone_and_store,omitempty"`
+	// All running stores may lose power at once. Service resumes when they have booted.
+	PowerLoss     bool `protobuf:"varint,4,opt,name=power_loss,json=powerLoss,proto3" json:"power_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultTolerance) Reset() {
+	*x = FaultTolerance{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultTolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultTolerance) ProtoMessage() {}
+
+func (x *FaultTolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultTolerance.ProtoReflect.Descriptor instead.
+func (*FaultTolerance) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FaultTolerance) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *FaultTolerance) GetZone() bool {
+	if x != nil {
+		return x.Zone
+	}
+	return false
+}
+
+func (x *FaultTolerance) GetZoneAndStore() bool {
+	if x != nil {
+		return x.ZoneAndStore
+	}
+	return false
+}
+
+func (x *FaultTolerance) GetPowerLoss() bool {
+	if x != nil {
+		return x.PowerLoss
+	}
+	return false
+}
+
 // GroupStatus summarizes one Raft group from the replica in the highest term, preferably its leader.
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +429,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +441,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +454,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupStatus) GetLeader() string {
@@ -442,7 +533,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +545,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +558,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -603,7 +694,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +706,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +719,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProcessStatus) GetCpuSeconds() float64 {
@@ -672,7 +763,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +775,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +788,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayStatus) GetReady() bool {
@@ -748,7 +839,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +851,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +864,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreStatus) GetLogBytes() uint64 {
@@ -821,7 +912,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +924,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +937,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -936,14 +1027,16 @@ func (x *ReplicaStatus) GetAwaitedStores() []string {
 type BootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fixed for the life of the cluster. Zero selects 12, or the count of an interrupted bootstrap.
-	ShardCount    uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// 1, 2 or 3. Zero selects 2 if every zone has at least two stores, and otherwise 1.
+	VotersPerZone uint32 `protobuf:"varint,2,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1048,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,12 +1061,19 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BootstrapRequest) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *BootstrapRequest) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
 	}
 	return 0
 }
@@ -984,14 +1084,15 @@ type BootstrapResponse struct {
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	NodeCount  uint32                 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	// The cluster had been formed before this call.
-	AlreadyBootstrapped bool `protobuf:"varint,4,opt,name=already_bootstrapped,json=alreadyBootstrapped,proto3" json:"already_bootstrapped,omitempty"`
+	AlreadyBootstrapped bool   `protobuf:"varint,4,opt,name=already_bootstrapped,json=alreadyBootstrapped,proto3" json:"already_bootstrapped,omitempty"`
+	VotersPerZone       uint32 `protobuf:"varint,5,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1104,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1117,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BootstrapResponse) GetClusterId() string {
@@ -1047,6 +1148,13 @@ func (x *BootstrapResponse) GetAlreadyBootstrapped() bool {
 	return false
 }
 
+func (x *BootstrapResponse) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
+}
+
 type AddNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1058,7 +1166,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1178,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1191,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -1110,7 +1218,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1230,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1243,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1161,7 +1269,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1281,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1294,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1194,6 +1302,51 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+type SetVotersPerZoneRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1, 2 or 3.
+	VotersPerZone uint32 `protobuf:"varint,1,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVotersPerZoneRequest) Reset() {
+	*x = SetVotersPerZoneRequest{}
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVotersPerZoneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVotersPerZoneRequest) ProtoMessage() {}
+
+func (x *SetVotersPerZoneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVotersPerZoneRequest.ProtoReflect.Descriptor instead.
+func (*SetVotersPerZoneRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SetVotersPerZoneRequest) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
 }
 
 type ChangeMembershipResponse struct {
@@ -1206,7 +1359,7 @@ type ChangeMembershipResponse struct {
 
 func (x *ChangeMembershipResponse) Reset() {
 	*x = ChangeMembershipResponse{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1371,7 @@ func (x *ChangeMembershipResponse) String() string {
 func (*ChangeMembershipResponse) ProtoMessage() {}
 
 func (x *ChangeMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1384,7 @@ func (x *ChangeMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeMembershipResponse) GetTopologyVersion() uint64 {
@@ -1266,7 +1419,7 @@ type ForceVerificationRequest struct {
 
 func (x *ForceVerificationRequest) Reset() {
 	*x = ForceVerificationRequest{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1431,7 @@ func (x *ForceVerificationRequest) String() string {
 func (*ForceVerificationRequest) ProtoMessage() {}
 
 func (x *ForceVerificationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1444,7 @@ func (x *ForceVerificationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceVerificationRequest.ProtoReflect.Descriptor instead.
 func (*ForceVerificationRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForceVerificationRequest) GetName() string {
@@ -1370,7 +1523,7 @@ type ForceVerificationResponse struct {
 
 func (x *ForceVerificationResponse) Reset() {
 	*x = ForceVerificationResponse{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1535,7 @@ func (x *ForceVerificationResponse) String() string {
 func (*ForceVerificationResponse) ProtoMessage() {}
 
 func (x *ForceVerificationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1548,7 @@ func (x *ForceVerificationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceVerificationResponse.ProtoReflect.Descriptor instead.
 func (*ForceVerificationResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForceVerificationResponse) GetGroups() []uint32 {
@@ -1462,7 +1615,7 @@ type TrustedShard struct {
 
 func (x *TrustedShard) Reset() {
 	*x = TrustedShard{}
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1627,7 @@ func (x *TrustedShard) String() string {
 func (*TrustedShard) ProtoMessage() {}
 
 func (x *TrustedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1640,7 @@ func (x *TrustedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedShard.ProtoReflect.Descriptor instead.
 func (*TrustedShard) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TrustedShard) GetShard() uint32 {
@@ -1533,14 +1686,23 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xed\x01\n" +
+	"\x17GetClusterStatusRequest\"\xda\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12,\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x16.tessaly.v1.NodeStatusR\x05nodes\x12/\n" +
 	"\x06shards\x18\x04 \x03(\v2\x17.tessaly.v1.GroupStatusR\x06shards\x123\n" +
-	"\bmetadata\x18\x05 \x01(\v2\x17.tessaly.v1.GroupStatusR\bmetadata\"\xb0\x01\n" +
+	"\bmetadata\x18\x05 \x01(\v2\x17.tessaly.v1.GroupStatusR\bmetadata\x12&\n" +
+	"\x0fvoters_per_zone\x18\x06 \x01(\rR\rvotersPerZone\x12C\n" +
+	"\x0ffault_tolerance\x18\a \x01(\v2\x1a.tessaly.v1.FaultToleranceR\x0efaultTolerance\"\x8a\x01\n" +
+	"\x0eFaultTolerance\x12\x1f\n" +
+	"\vstore_count\x18\x01 \x01(\rR\n" +
+	"storeCount\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\bR\x04zone\x12$\n" +
+	"\x0ezone_and_store\x18\x03 \x01(\bR\fzoneAndStore\x12\x1d\n" +
+	"\n" +
+	"power_loss\x18\x04 \x01(\bR\tpowerLoss\"\xb0\x01\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1601,10 +1763,11 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\rapplied_index\x18\n" +
 	" \x01(\x04R\fappliedIndex\x12\x1a\n" +
 	"\bverified\x18\v \x01(\bR\bverified\x12%\n" +
-	"\x0eawaited_stores\x18\f \x03(\tR\rawaitedStores\"3\n" +
+	"\x0eawaited_stores\x18\f \x03(\tR\rawaitedStores\"[\n" +
 	"\x10BootstrapRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
-	"shardCount\"\xa5\x01\n" +
+	"shardCount\x12&\n" +
+	"\x0fvoters_per_zone\x18\x02 \x01(\rR\rvotersPerZone\"\xcd\x01\n" +
 	"\x11BootstrapResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1612,7 +1775,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x121\n" +
-	"\x14already_bootstrapped\x18\x04 \x01(\bR\x13alreadyBootstrapped\"G\n" +
+	"\x14already_bootstrapped\x18\x04 \x01(\bR\x13alreadyBootstrapped\x12&\n" +
+	"\x0fvoters_per_zone\x18\x05 \x01(\rR\rvotersPerZone\"G\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fnode_address\x18\x02 \x01(\tR\vnodeAddress\">\n" +
@@ -1620,7 +1784,9 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"E\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"A\n" +
+	"\x17SetVotersPerZoneRequest\x12&\n" +
+	"\x0fvoters_per_zone\x18\x01 \x01(\rR\rvotersPerZone\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd3\x02\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
@@ -1649,7 +1815,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12'\n" +
 	"\x0fcontradicted_by\x18\x03 \x03(\tR\x0econtradictedBy\x12!\n" +
-	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault2\xa2\x05\n" +
+	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault2\x81\x06\n" +
 	"\x0eClusterService\x12T\n" +
 	"\rListEndpoints\x12 .tessaly.v1.ListEndpointsRequest\x1a!.tessaly.v1.ListEndpointsResponse\x12I\n" +
 	"\rGetNodeStatus\x12 .tessaly.v1.GetNodeStatusRequest\x1a\x16.tessaly.v1.NodeStatus\x12R\n" +
@@ -1658,7 +1824,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\aAddNode\x12\x1a.tessaly.v1.AddNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12O\n" +
 	"\tDrainNode\x12\x1c.tessaly.v1.DrainNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12Q\n" +
 	"\n" +
-	"RemoveNode\x12\x1d.tessaly.v1.RemoveNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12`\n" +
+	"RemoveNode\x12\x1d.tessaly.v1.RemoveNodeRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12]\n" +
+	"\x10SetVotersPerZone\x12#.tessaly.v1.SetVotersPerZoneRequest\x1a$.tessaly.v1.ChangeMembershipResponse\x12`\n" +
 	"\x11ForceVerification\x12$.tessaly.v1.ForceVerificationRequest\x1a%.tessaly.v1.ForceVerificationResponseB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
 
 var (
@@ -1673,7 +1840,7 @@ func file_api_tessaly_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_cluster_proto_rawDescData
 }
 
-var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*ListEndpointsRequest)(nil),      // 0: tessaly.v1.ListEndpointsRequest
 	(*ListEndpointsResponse)(nil),     // 1: tessaly.v1.ListEndpointsResponse
@@ -1681,53 +1848,58 @@ var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),      // 3: tessaly.v1.GetNodeStatusRequest
 	(*GetClusterStatusRequest)(nil),   // 4: tessaly.v1.GetClusterStatusRequest
 	(*ClusterStatus)(nil),             // 5: tessaly.v1.ClusterStatus
-	(*GroupStatus)(nil),               // 6: tessaly.v1.GroupStatus
-	(*NodeStatus)(nil),                // 7: tessaly.v1.NodeStatus
-	(*ProcessStatus)(nil),             // 8: tessaly.v1.ProcessStatus
-	(*GatewayStatus)(nil),             // 9: tessaly.v1.GatewayStatus
-	(*StoreStatus)(nil),               // 10: tessaly.v1.StoreStatus
-	(*ReplicaStatus)(nil),             // 11: tessaly.v1.ReplicaStatus
-	(*BootstrapRequest)(nil),          // 12: tessaly.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),         // 13: tessaly.v1.BootstrapResponse
-	(*AddNodeRequest)(nil),            // 14: tessaly.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 15: tessaly.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 16: tessaly.v1.RemoveNodeRequest
-	(*ChangeMembershipResponse)(nil),  // 17: tessaly.v1.ChangeMembershipResponse
-	(*ForceVerificationRequest)(nil),  // 18: tessaly.v1.ForceVerificationRequest
-	(*ForceVerificationResponse)(nil), // 19: tessaly.v1.ForceVerificationResponse
-	(*TrustedShard)(nil),              // 20: tessaly.v1.TrustedShard
+	(*FaultTolerance)(nil),            // 6: tessaly.v1.FaultTolerance
+	(*GroupStatus)(nil),               // 7: tessaly.v1.GroupStatus
+	(*NodeStatus)(nil),                // 8: tessaly.v1.NodeStatus
+	(*ProcessStatus)(nil),             // 9: tessaly.v1.ProcessStatus
+	(*GatewayStatus)(nil),             // 10: tessaly.v1.GatewayStatus
+	(*StoreStatus)(nil),               // 11: tessaly.v1.StoreStatus
+	(*ReplicaStatus)(nil),             // 12: tessaly.v1.ReplicaStatus
+	(*BootstrapRequest)(nil),          // 13: tessaly.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),         // 14: tessaly.v1.BootstrapResponse
+	(*AddNodeRequest)(nil),            // 15: tessaly.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 16: tessaly.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 17: tessaly.v1.RemoveNodeRequest
+	(*SetVotersPerZoneRequest)(nil),   // 18: tessaly.v1.SetVotersPerZoneRequest
+	(*ChangeMembershipResponse)(nil),  // 19: tessaly.v1.ChangeMembershipResponse
+	(*ForceVerificationRequest)(nil),  // 20: tessaly.v1.ForceVerificationRequest
+	(*ForceVerificationResponse)(nil), // 21: tessaly.v1.ForceVerificationResponse
+	(*TrustedShard)(nil),              // 22: tessaly.v1.TrustedShard
 }
 var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tessaly.v1.ListEndpointsResponse.endpoints:type_name -> tessaly.v1.Endpoint
-	7,  // 1: tessaly.v1.ClusterStatus.nodes:type_name -> tessaly.v1.NodeStatus
-	6,  // 2: tessaly.v1.ClusterStatus.shards:type_name -> tessaly.v1.GroupStatus
-	6,  // 3: tessaly.v1.ClusterStatus.metadata:type_name -> tessaly.v1.GroupStatus
-	8,  // 4: tessaly.v1.NodeStatus.process:type_name -> tessaly.v1.ProcessStatus
-	9,  // 5: tessaly.v1.NodeStatus.gateway:type_name -> tessaly.v1.GatewayStatus
-	10, // 6: tessaly.v1.NodeStatus.store:type_name -> tessaly.v1.StoreStatus
-	11, // 7: tessaly.v1.StoreStatus.replicas:type_name -> tessaly.v1.ReplicaStatus
-	20, // 8: tessaly.v1.ForceVerificationResponse.shards:type_name -> tessaly.v1.TrustedShard
-	0,  // 9: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
-	3,  // 10: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	4,  // 11: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
-	12, // 12: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
-	14, // 13: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
-	15, // 14: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
-	16, // 15: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
-	18, // 16: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
-	1,  // 17: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
-	7,  // 18: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	5,  // 19: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
-	13, // 20: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
-	17, // 21: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	17, // 22: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	17, // 23: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	19, // 24: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 1: tessaly.v1.ClusterStatus.nodes:type_name -> tessaly.v1.NodeStatus
+	7,  // 2: tessaly.v1.ClusterStatus.shards:type_name -> tessaly.v1.GroupStatus
+	7,  // 3: tessaly.v1.ClusterStatus.metadata:type_name -> tessaly.v1.GroupStatus
+	6,  // 4: tessaly.v1.ClusterStatus.fault_tolerance:type_name -> tessaly.v1.FaultTolerance
+	9,  // 5: tessaly.v1.NodeStatus.process:type_name -> tessaly.v1.ProcessStatus
+	10, // 6: tessaly.v1.NodeStatus.gateway:type_name -> tessaly.v1.GatewayStatus
+	11, // 7: tessaly.v1.NodeStatus.store:type_name -> tessaly.v1.StoreStatus
+	12, // 8: tessaly.v1.StoreStatus.replicas:type_name -> tessaly.v1.ReplicaStatus
+	22, // 9: tessaly.v1.ForceVerificationResponse.shards:type_name -> tessaly.v1.TrustedShard
+	0,  // 10: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
+	3,  // 11: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	4,  // 12: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
+	13, // 13: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
+	15, // 14: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
+	16, // 15: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
+	17, // 16: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
+	18, // 17: tessaly.v1.ClusterService.SetVotersPerZone:input_type -> tessaly.v1.SetVotersPerZoneRequest
+	20, // 18: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
+	1,  // 19: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
+	8,  // 20: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	5,  // 21: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
+	14, // 22: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
+	19, // 23: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 24: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 25: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 26: tessaly.v1.ClusterService.SetVotersPerZone:output_type -> tessaly.v1.ChangeMembershipResponse
+	21, // 27: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_cluster_proto_init() }
@@ -1735,15 +1907,15 @@ func file_api_tessaly_v1_cluster_proto_init() {
 	if File_api_tessaly_v1_cluster_proto != nil {
 		return
 	}
-	file_api_tessaly_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tessaly_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_tessaly_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_tessaly_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_cluster_proto_rawDesc), len(file_api_tessaly_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

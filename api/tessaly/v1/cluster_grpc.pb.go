@@ -26,6 +26,7 @@ const (
 	ClusterService_AddNode_FullMethodName           = "/tessaly.v1.ClusterService/AddNode"
 	ClusterService_DrainNode_FullMethodName         = "/tessaly.v1.ClusterService/DrainNode"
 	ClusterService_RemoveNode_FullMethodName        = "/tessaly.v1.ClusterService/RemoveNode"
+	ClusterService_SetVotersPerZone_FullMethodName  = "/tessaly.v1.ClusterService/SetVotersPerZone"
 	ClusterService_ForceVerification_FullMethodName = "/tessaly.v1.ClusterService/ForceVerification"
 )
 
@@ -52,6 +53,9 @@ type ClusterServiceClient interface {
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
+	// SetVotersPerZone changes how many voters each group has in each of its three zones. The replicas then move in the
+	// background. It fails with FAILED_PRECONDITION unless every node is upgraded, and three zones have that many stores.
+	SetVotersPerZone(ctx context.Context, in *SetVotersPerZoneRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
 	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It
 	// fails with FAILED_PRECONDITION if groups lack a quorum, but too few stores are reachable or named for any of them.
@@ -136,6 +140,16 @@ func (c *clusterServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeReq
 	return out, nil
 }
 
+func (c *clusterServiceClient) SetVotersPerZone(ctx context.Context, in *SetVotersPerZoneRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeMembershipResponse)
+	err := c.cc.Invoke(ctx, ClusterService_SetVotersPerZone_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) ForceVerification(ctx context.Context, in *ForceVerificationRequest, opts ...grpc.CallOption) (*ForceVerificationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ForceVerificationResponse)
@@ -169,6 +183,9 @@ type ClusterServiceServer interface {
 	DrainNode(context.Context, *DrainNodeRequest) (*ChangeMembershipResponse, error)
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error)
+	// SetVotersPerZone changes how many voters each group has in each of its three zones. The replicas then move in the
+	// background. It fails with FAILED_PRECONDITION unless every node is upgraded, and three zones have that many stores.
+	SetVotersPerZone(context.Context, *SetVotersPerZoneRequest) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
 	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It
 	// fails with FAILED_PRECONDITION if groups lack a quorum, but too few stores are reachable or named for any of them.
@@ -203,6 +220,9 @@ func (UnimplementedClusterServiceServer) DrainNode(context.Context, *DrainNodeRe
 }
 func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedClusterServiceServer) SetVotersPerZone(context.Context, *SetVotersPerZoneRequest) (*ChangeMembershipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetVotersPerZone not implemented")
 }
 func (UnimplementedClusterServiceServer) ForceVerification(context.Context, *ForceVerificationRequest) (*ForceVerificationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceVerification not implemented")
@@ -354,6 +374,24 @@ func _ClusterService_RemoveNode_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_SetVotersPerZone_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetVotersPerZoneRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).SetVotersPerZone(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_SetVotersPerZone_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).SetVotersPerZone(ctx, req.(*SetVotersPerZoneRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_ForceVerification_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForceVerificationRequest)
 	if err := dec(in); err != nil {
@@ -406,6 +444,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _ClusterService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "SetVotersPerZone",
+			Handler:    _ClusterService_SetVotersPerZone_Handler,
 		},
 		{
 			MethodName: "ForceVerification",

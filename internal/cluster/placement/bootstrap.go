@@ -26,22 +26,29 @@ const (
 )
 
 // Bootstrap forms a cluster of this node and its configured peers unless one of them already belongs to
-// a cluster, and waits until every group has a leader. A shardCount of zero accepts any count.
+// a cluster, and waits until every group has a leader. A request field of zero accepts any value.
 //
 // One node decides (see selectDecider): it keeps the first plan that reaches it, and the others learn the
 // plan from probes. Every node must be reachable, so that empty nodes cannot form a second cluster beside one
 // that is down.
-func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.BootstrapResponse, error) {
-	created := false
+func (m *Manager) Bootstrap(ctx context.Context, request *tessalyv1.BootstrapRequest) (*tessalyv1.BootstrapResponse, error) {
+	shardCount, votersPerZone, created := request.ShardCount, request.VotersPerZone, false
+	if err := ValidateVotersPerZone(int(cmp.Or(votersPerZone, 1))); err != nil {
+		return nil, apierror.New(reasonInvalid, "bootstrap: %v", err)
+	}
 	if m.options.Topology.Get() == nil {
 		var err error
-		if created, err = m.proposeFirstTopology(ctx, cmp.Or(shardCount, DefaultShardCount)); err != nil {
+		if created, err = m.proposeFirstTopology(ctx, cmp.Or(shardCount, DefaultShardCount), votersPerZone); err != nil {
 			return nil, err
 		}
 	}
 	current := m.options.Topology.Get()
 	if shardCount != 0 && shardCount != current.ShardCount {
 		return nil, apierror.New(reasonPrecondition, "the cluster is already bootstrapped with shard_count=%d, not %d", current.ShardCount, shardCount)
+	}
+	if votersPerZone != 0 && int(votersPerZone) != GetVotersPerZone(current) {
+		return nil, apierror.New(reasonPrecondition, "the cluster is already bootstrapped with voters_per_zone=%d, not %d: "+
+			"change it with 'tessaly cluster set-voters-per-zone'", GetVotersPerZone(current), votersPerZone)
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 	defer cancel()
@@ -52,11 +59,12 @@ func (m *Manager) Bootstrap(ctx context.Context, shardCount uint32) (*tessalyv1.
 	}
 	return &tessalyv1.BootstrapResponse{
 		ClusterId: current.ClusterId, ShardCount: current.ShardCount, NodeCount: uint32(len(current.Nodes)), AlreadyBootstrapped: !created,
+		VotersPerZone: uint32(GetVotersPerZone(current)),
 	}, nil
 }
 
 // proposeFirstTopology leaves a topology in the cache unless it returns an error.
-func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (proposed bool, err error) {
+func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount, votersPerZone uint32) (proposed bool, err error) {
 	nodes, decider, err := m.ProbeConfiguredMembers(ctx)
 	if m.options.Topology.Get() != nil {
 		return false, nil
@@ -64,7 +72,7 @@ func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount uint32) (
 	if err != nil {
 		return false, err
 	}
-	planned, err := PlanCluster(m.options.Credentials.Identity().ClusterID, nodes, shardCount)
+	planned, err := PlanCluster(m.options.Credentials.Identity().ClusterID, nodes, shardCount, votersPerZone)
 	if err != nil {
 		return false, apierror.New(reasonPrecondition, "bootstrap: %v", err)
 	}

@@ -29,7 +29,11 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 	case *nodepb.TopologyChange_UpdateNode:
 		err = updateNode(view, next, change.UpdateNode)
 	case *nodepb.TopologyChange_DrainNode:
-		err = drainNode(next, change.DrainNode)
+		if err = drainNode(next, change.DrainNode); err == nil {
+			err = checkDrain(view.topology, next)
+		}
+	case *nodepb.TopologyChange_SetVotersPerZone:
+		err = setVotersPerZone(next, change.SetVotersPerZone.GetVotersPerZone())
 	case *nodepb.TopologyChange_RemoveNode:
 		err = removeNode(view, next, change.RemoveNode.GetName())
 	default:
@@ -139,7 +143,7 @@ func requireNoReplicas(view *clusterView, node *nodepb.Node) error {
 		if led == nil {
 			return apierror.New(reasonUnavailable, "no leader of group=%d has confirmed that node %q has no replica", group, node.Name)
 		}
-		if led.Settled && !view.isPlacementDurable(uint32(group)) {
+		if view.hasOnlyPlacedMembers(uint32(group)) && !view.isPlacementDurable(uint32(group)) {
 			return apierror.New(reasonUnavailable, "most voters of group=%d have not confirmed that they need no vote of node %q", group, node.Name)
 		}
 	}

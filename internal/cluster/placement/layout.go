@@ -8,10 +8,12 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/token"
@@ -24,8 +26,6 @@ const (
 	MetadataGroup uint32 = 0
 	// DefaultShardCount divides evenly among 3, 6 or 12 stores.
 	DefaultShardCount = 12
-	// ReplicaCount is the number of voters of each group. Each is in a different zone.
-	ReplicaCount = 3
 )
 
 // ListGroups returns the placement of every group, indexed by group.
@@ -55,9 +55,9 @@ func ValidateLayout(nodes []*nodepb.Node, shardCount uint32) error {
 			zones[node.Zone] = true
 		}
 	}
-	if len(zones) < ReplicaCount {
+	if len(zones) < GroupZoneCount {
 		return fmt.Errorf("stores that can hold replicas are in zones=%q, expected at least %d zones so that no zone has a majority",
-			slices.Sorted(maps.Keys(zones)), ReplicaCount)
+			slices.Sorted(maps.Keys(zones)), GroupZoneCount)
 	}
 	if !slices.ContainsFunc(nodes, (*nodepb.Node).GetGateway) {
 		return fmt.Errorf("none of the %d nodes is a gateway", len(nodes))
@@ -65,69 +65,41 @@ func ValidateLayout(nodes []*nodepb.Node, shardCount uint32) error {
 	return nil
 }
 
-// PlanCluster returns the first topology of a cluster, with replicas and first leaders spread evenly.
-func PlanCluster(clusterID string, nodes []*nodepb.Node, shardCount uint32) (*nodepb.Topology, error) {
+// PlanCluster returns the first topology of a cluster, with replicas and first leaders spread evenly. A votersPerZone of
+// zero selects the default for the nodes.
+func PlanCluster(clusterID string, nodes []*nodepb.Node, shardCount, votersPerZone uint32) (*nodepb.Topology, error) {
 	if err := ValidateLayout(nodes, shardCount); err != nil {
 		return nil, err
 	}
 	planned := proto.CloneOf(&nodepb.Topology{Version: 1, ClusterId: clusterID, ShardCount: shardCount, Nodes: nodes})
+	if err := setVotersPerZone(planned, cmp.Or(votersPerZone, selectDefaultVotersPerZone(planned))); err != nil {
+		return nil, errors.New(status.Convert(err).Message())
+	}
 	slices.SortFunc(planned.Nodes, compareNames)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
-	for range shardCount {
-		planned.Shards = append(planned.Shards, placeGroup(planned, replicaCounts, leaderCounts))
+	placeNextGroup := func() *nodepb.GroupPlacement {
+		storeIDs := placeGroup(planned.Nodes, GetVotersPerZone(planned), 0, replicaCounts, leaderCounts)
+		return &nodepb.GroupPlacement{StoreIds: storeIDs, BootstrapStoreIds: slices.Clone(storeIDs)}
 	}
-	planned.Metadata = placeGroup(planned, replicaCounts, leaderCounts)
+	for range shardCount {
+		planned.Shards = append(planned.Shards, placeNextGroup())
+	}
+	planned.Metadata = placeNextGroup()
 	return planned, nil
 }
 
-// placeGroup picks the least loaded stores of distinct zones, and adds them to the counts.
-func placeGroup(planned *nodepb.Topology, replicaCounts, leaderCounts map[uint64]int) *nodepb.GroupPlacement {
-	var storeIDs []uint64
-	for range ReplicaCount {
-		store := selectStore(planned, storeIDs, replicaCounts, func(*nodepb.Node) bool { return true })
-		storeIDs = append(storeIDs, store.StoreId)
-		replicaCounts[store.StoreId]++
+// placeGroup picks the least loaded stores for a new or re-formed group, and adds them to the counts. The first one, which
+// starts the group, is firstID, or if that is zero the one that starts the fewest groups.
+func placeGroup(nodes []*nodepb.Node, votersPerZone int, firstID uint64, replicaCounts, firstCounts map[uint64]int) []uint64 {
+	storeIDs := mapZones(nodes).fillPlacement([]uint64{firstID}, listUsableStores(nodes), votersPerZone, replicaCounts)
+	if firstID == 0 {
+		slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(firstCounts[a], firstCounts[b]) })
 	}
-	slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(leaderCounts[a], leaderCounts[b]) })
-	leaderCounts[storeIDs[0]]++
-	return &nodepb.GroupPlacement{StoreIds: storeIDs, BootstrapStoreIds: slices.Clone(storeIDs)}
-}
-
-// selectStore returns the eligible store with the fewest replicas that is not draining and shares no
-// zone with the stores in otherIDs, or nil.
-func selectStore(current *nodepb.Topology, otherIDs []uint64, replicaCounts map[uint64]int, isEligible func(*nodepb.Node) bool) *nodepb.Node {
-	usedZones := map[string]bool{}
-	for _, node := range current.Nodes {
-		if slices.Contains(otherIDs, node.StoreId) {
-			usedZones[node.Zone] = true
-		}
+	for _, storeID := range storeIDs {
+		replicaCounts[storeID]++
 	}
-	var best *nodepb.Node
-	for _, node := range current.Nodes {
-		if node.StoreId == 0 || node.Draining || usedZones[node.Zone] || !isEligible(node) {
-			continue
-		}
-		if best == nil || replicaCounts[node.StoreId] < replicaCounts[best.StoreId] {
-			best = node
-		}
-	}
-	return best
-}
-
-// ValidateVoters rejects a voter set in which one zone has a majority. A store ID that has left the
-// topology cannot vote, and counts for no zone.
-func ValidateVoters(cache *topology.Cache, voters []uint64) error {
-	counts := map[string]int{}
-	for _, storeID := range voters {
-		node, found := cache.NodeByStoreID(storeID)
-		if !found {
-			continue
-		}
-		if counts[node.Zone]++; counts[node.Zone] > len(voters)/2 {
-			return fmt.Errorf("zone=%q would have a majority of the %d voters", node.Zone, len(voters))
-		}
-	}
-	return nil
+	firstCounts[storeIDs[0]]++
+	return storeIDs
 }
 
 // NameStore returns the name of a store's node, its ID in hexadecimal if it has left the topology, or ""

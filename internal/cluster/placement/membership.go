@@ -191,13 +191,13 @@ func (m *Manager) moveReplicas(ctx context.Context, _ *clusterView) error {
 	}
 	view.spaces = m.collectSpaces(ctx, view)
 	moves := planMoves(view, m.options.ReplaceStoreAfter)
-	if target := needed[0].to; len(moves) == 0 && view.stores[target.StoreId].hasTopology {
+	if target := needed[0].to; len(moves) == 0 && view.stores[target.GetStoreId()].hasTopology {
 		return fmt.Errorf("a replica of group=%d would take node %q below store.minimum_free_space", needed[0].group, target.Name)
 	} else if len(moves) == 0 {
 		return nil
 	}
 	for _, planned := range moves {
-		m.options.Logger.Info("moving a replica", "group", planned.group, "from", planned.from.Name, "to", planned.to.Name)
+		m.options.Logger.Info("moving a replica", "group", planned.group, "from", planned.from.GetName(), "to", planned.to.GetName())
 	}
 	return m.proposeTopology(ctx, replica, term, applyMoves(view.topology, moves))
 }

@@ -16,7 +16,7 @@ const (
 	minCrashLoopFailureCount = 5
 )
 
-// move replaces one store in the placement of a group.
+// move replaces one store in the placement of a group. Without from it only adds one, and without to it only removes one.
 type move struct {
 	group    uint32
 	from, to *nodepb.Node
@@ -26,6 +26,9 @@ type move struct {
 type movePlanner struct {
 	view          *clusterView
 	replaceAfter  time.Duration
+	votersPerZone int
+	// usableIDs lists the stores that are not draining.
+	usableIDs     []uint64
 	replicaCounts map[uint64]int
 	moves         []move
 	// capacity is the number of further moves that may start.
@@ -76,9 +79,13 @@ func (o *outage) recordFailure(failureTime, now time.Duration) {
 }
 
 // planMoves returns the moves to start now: first off stores that are draining, in a crash loop or
-// unreachable for replaceAfter, then toward even replica counts. It moves only groups that have a leader.
+// unreachable for replaceAfter, then toward the configured number of voters, then toward even replica counts. It moves only
+// groups that have a leader.
 func planMoves(view *clusterView, replaceAfter time.Duration) []move {
-	planner := &movePlanner{view: view, replaceAfter: replaceAfter, replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves}
+	planner := &movePlanner{
+		view: view, replaceAfter: replaceAfter, votersPerZone: GetVotersPerZone(view.topology), usableIDs: listUsableStores(view.topology.Nodes),
+		replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves,
+	}
 	for _, shard := range view.topology.Shards {
 		for _, storeID := range shard.StoreIds {
 			planner.replicaCounts[storeID]++
@@ -88,6 +95,7 @@ func planMoves(view *clusterView, replaceAfter time.Duration) []move {
 		planner.capacity -= planner.countRunningMoves(uint32(group))
 	}
 	planner.planEvacuations()
+	planner.planResizes()
 	planner.planBalancing()
 	return planner.moves
 }
@@ -126,15 +134,23 @@ func (p *movePlanner) blocksOtherMove(group uint32, storeID uint64) bool {
 		(len(voters) < len(placed) || slices.ContainsFunc(joining, p.canReceive))
 }
 
+// mustLeave reports whether the store is draining, or has been unreachable for replaceAfter.
+func (p *movePlanner) mustLeave(storeID uint64) bool {
+	store := p.view.stores[storeID]
+	return store.node.GetDraining() || p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
+}
+
+func (p *movePlanner) isMoving(group uint32) bool {
+	return slices.ContainsFunc(p.moves, func(planned move) bool { return planned.group == group })
+}
+
 func (p *movePlanner) planEvacuations() {
 	for group, placed := range p.view.groups {
 		if p.view.leaders[uint32(group)] == nil {
 			continue
 		}
 		for _, storeID := range placed.StoreIds {
-			store := p.view.stores[storeID]
-			isDead := p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
-			mustLeave := isDead || store.node.GetDraining()
+			store, mustLeave := p.view.stores[storeID], p.mustLeave(storeID)
 			if !mustLeave && !store.isCrashLooping && !p.blocksOtherMove(uint32(group), storeID) {
 				continue
 			}
@@ -157,8 +173,7 @@ func (p *movePlanner) planBalancing() {
 	}
 	for shard, placed := range p.view.topology.Shards {
 		group := uint32(shard) + 1
-		isMoving := slices.ContainsFunc(p.moves, func(planned move) bool { return planned.group == group })
-		if isMoving || !p.view.leaders[group].GetSettled() || !p.areStable(placed.StoreIds) {
+		if p.isMoving(group) || !p.view.leaders[group].GetSettled() || !p.areStable(placed.StoreIds) {
 			continue
 		}
 		for _, storeID := range placed.StoreIds {
@@ -170,10 +185,24 @@ func (p *movePlanner) planBalancing() {
 	}
 }
 
-func (p *movePlanner) selectTarget(group uint32, sourceID uint64, isEligible func(storeID uint64) bool) *nodepb.Node {
-	return selectStore(p.view.topology, subtractIDs(p.view.groups[group].StoreIds, []uint64{sourceID}), p.replicaCounts, func(node *nodepb.Node) bool {
-		return node.StoreId != sourceID && isEligible(node.StoreId) && p.hasSpaceFor(node.StoreId, group)
+// listTargets returns the eligible stores outside the group's placement that have space for it, the least loaded first.
+func (p *movePlanner) listTargets(group uint32, isEligible func(storeID uint64) bool) []uint64 {
+	targetIDs := slices.DeleteFunc(subtractIDs(p.usableIDs, p.view.groups[group].StoreIds), func(storeID uint64) bool {
+		return !isEligible(storeID) || !p.hasSpaceFor(storeID, group)
 	})
+	slices.SortStableFunc(targetIDs, func(a, b uint64) int { return p.replicaCounts[a] - p.replicaCounts[b] })
+	return targetIDs
+}
+
+// selectTarget returns the first of listTargets that the zone rule allows instead of the source, or nil.
+func (p *movePlanner) selectTarget(group uint32, sourceID uint64, isEligible func(storeID uint64) bool) *nodepb.Node {
+	otherIDs := slices.Clip(subtractIDs(p.view.groups[group].StoreIds, []uint64{sourceID}))
+	for _, targetID := range p.listTargets(group, isEligible) {
+		if moved := p.view.zones.selectVoters(append(otherIDs, targetID), p.votersPerZone); len(moved) > len(otherIDs) && p.view.zones.hasAllZones(moved) {
+			return p.view.stores[targetID].node
+		}
+	}
+	return nil
 }
 
 // addMove needs no capacity to redirect a move that has some, so that moves onto a store cannot block its drain.
@@ -186,10 +215,14 @@ func (p *movePlanner) addMove(planned move) {
 	default:
 		p.capacity--
 	}
+	p.recordMove(planned)
+}
+
+func (p *movePlanner) recordMove(planned move) {
 	p.moves = append(p.moves, planned)
 	if planned.group != MetadataGroup {
-		p.replicaCounts[planned.from.StoreId]--
-		p.replicaCounts[planned.to.StoreId]++
+		p.replicaCounts[planned.from.GetStoreId()]--
+		p.replicaCounts[planned.to.GetStoreId()]++
 	}
 }
 
@@ -202,7 +235,14 @@ func applyMoves(current *nodepb.Topology, moves []move) *nodepb.Topology {
 	next := proto.CloneOf(current)
 	groups := ListGroups(next)
 	for _, planned := range moves {
-		replaceStore(groups[planned.group], planned.from.StoreId, planned.to.StoreId)
+		switch placed := groups[planned.group]; {
+		case planned.to == nil:
+			placed.StoreIds = subtractIDs(placed.StoreIds, []uint64{planned.from.GetStoreId()})
+		case planned.from == nil:
+			placed.StoreIds = append(placed.StoreIds, planned.to.StoreId)
+		default:
+			replaceStore(placed, planned.from.StoreId, planned.to.StoreId)
+		}
 	}
 	return next
 }

@@ -69,19 +69,16 @@ func TestMoveOntoAStoreThatIsLowOnSpaceIsRedirectedIfAnotherWaitsForIt(t *testin
 }
 
 func TestMissingVoterIsPromotedWhileAnotherLearnerIsBehind(t *testing.T) {
-	view := buildSettledView(buildTopology(t, 1, 2, 2, 1), nil)
-	view.groups[1].StoreIds = []uint64{102, 202, 301}
-	planStep := func(voters []uint64, caughtUpID uint64) *reconfiguration {
+	planPromotion := func(voters []uint64, caughtUpID uint64) *reconfiguration {
 		status := multiraft.Status{Group: 1, Configuration: multiraft.Configuration{Voters: voters, Learners: []uint64{102, 202}}}
 		for _, storeID := range status.Configuration.Learners {
 			status.Followers = append(status.Followers, multiraft.FollowerStatus{StoreID: storeID, IsLearner: true, CaughtUp: storeID == caughtUpID})
 		}
-		return planPromotion(status, view)
+		return planStep(status, []uint64{102, 202, 301})
 	}
-	require.Equal(t, &reconfiguration{voters: []uint64{101, 301, 202}, learners: []uint64{102}}, planStep([]uint64{101, 301}, 202))
-	require.Nil(t, planStep([]uint64{101, 301}, 102), "zone a has a voter")
-	require.Nil(t, planStep([]uint64{101, 201, 301}, 202), "no voter is missing")
-	require.Nil(t, planStep([]uint64{301}, 202), "two voters would both be needed")
+	require.Equal(t, &reconfiguration{voters: []uint64{101, 202, 301}, learners: []uint64{102}}, planPromotion([]uint64{101, 301}, 202))
+	require.Nil(t, planPromotion([]uint64{101, 301}, 102), "zone a has a voter")
+	require.Nil(t, planPromotion([]uint64{101, 201, 301}, 202), "no voter is missing")
 }
 
 func TestLearnerOnAStoreThatIsLowOnSpaceDelaysNoOtherGroup(t *testing.T) {
@@ -98,13 +95,16 @@ func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
 	view, placed := buildSettledView(buildTopology(t, 1, 2, 1, 1), nil), []uint64{102, 201, 301}
 	status := multiraft.Status{
 		Leadership: multiraft.Leadership{LeaderID: 101}, Configuration: multiraft.Configuration{Voters: []uint64{101, 201, 301}, Learners: []uint64{102}},
-		Followers: []multiraft.FollowerStatus{{StoreID: 201, CaughtUp: true, CanLead: true}, {StoreID: 301, CaughtUp: true, CanLead: true, IsLagging: true}},
+		Followers: []multiraft.FollowerStatus{
+			{StoreID: 102, IsLearner: true, CaughtUp: true},
+			{StoreID: 201, CaughtUp: true, CanLead: true}, {StoreID: 301, CaughtUp: true, CanLead: true, IsLagging: true},
+		},
 	}
 	excludeUnfitSuccessors(view, status.Followers)
-	require.Equal(t, &reconfiguration{voters: placed, transferTo: 201}, planReconfiguration(status, placed))
+	require.Equal(t, &reconfiguration{voters: placed, transferTo: 201}, planStep(status, placed))
 	view.stores[201] = storeView{stable: true}
 	excludeUnfitSuccessors(view, status.Followers)
-	require.Equal(t, &reconfiguration{voters: placed}, planReconfiguration(status, placed))
+	require.Equal(t, &reconfiguration{voters: placed}, planStep(status, placed))
 }
 
 func TestReplicasMoveOnlyToAStoreWithSpaceForThem(t *testing.T) {

@@ -35,7 +35,7 @@ func (p *movePlanner) hasSpaceFor(storeID uint64, group uint32) bool {
 		requiredBytes += countMissingBytes(joined)
 	}
 	for _, planned := range p.moves {
-		if planned.to.StoreId == storeID {
+		if planned.to.GetStoreId() == storeID {
 			requiredBytes += countMissingBytes(planned.group)
 		}
 	}

@@ -38,7 +38,7 @@ func buildNodes(storesPerZone ...int) []*nodepb.Node {
 }
 
 func buildTopology(t require.TestingT, shardCount uint32, storesPerZone ...int) *nodepb.Topology {
-	planned, err := PlanCluster("test", buildNodes(storesPerZone...), shardCount)
+	planned, err := PlanCluster("test", buildNodes(storesPerZone...), shardCount, 1)
 	require.NoError(t, err)
 	return planned
 }
@@ -57,7 +57,7 @@ func buildSettledView(current *nodepb.Topology, downFor map[uint64]time.Duration
 		probed[node.Name] = peers.Peer{Report: reports[node.StoreId], ProbedAt: testNow}
 	}
 	for group, placed := range ListGroups(current) {
-		if live := subtractIDs(placed.StoreIds, slices.Collect(maps.Keys(downFor))); len(live) > ReplicaCount/2 {
+		if live := subtractIDs(placed.StoreIds, slices.Collect(maps.Keys(downFor))); len(live) > len(placed.StoreIds)/2 {
 			status := multiraft.Status{Group: uint32(group), AppliedIndex: 100, Configuration: multiraft.Configuration{Voters: placed.StoreIds}}
 			reports[live[0]].LedGroups = append(reports[live[0]].LedGroups, describeLedGroup(status, placed.StoreIds))
 		}
@@ -81,7 +81,7 @@ func requireDistinctZones(t require.TestingT, current *nodepb.Topology) {
 		for _, storeID := range placed.StoreIds {
 			zones[storeID/100] = true
 		}
-		require.Len(t, zones, ReplicaCount, "group=%d store_ids=%v", group, placed.StoreIds)
+		require.Len(t, zones, GroupZoneCount, "group=%d store_ids=%v", group, placed.StoreIds)
 	}
 }
 
@@ -107,20 +107,11 @@ func TestPlanClusterRejectsUnsafeLayouts(t *testing.T) {
 	for expected, nodes := range map[string][]*nodepb.Node{
 		`zones=["a"]`: buildNodes(3), `zones=["a" "b"]`: buildNodes(2, 2), "a copy of the other": copied, "is a gateway": storesOnly,
 	} {
-		_, err := PlanCluster("test", nodes, 12)
+		_, err := PlanCluster("test", nodes, 12, 0)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := PlanCluster("test", buildNodes(1, 1, 1), 1025)
+	_, err := PlanCluster("test", buildNodes(1, 1, 1), 1025, 0)
 	require.ErrorContains(t, err, "shard_count=1025")
-}
-
-func TestValidateVoters(t *testing.T) {
-	cache := topology.NewCache()
-	require.NoError(t, cache.Update(buildTopology(t, 1, 2, 1, 1)))
-	require.NoError(t, ValidateVoters(cache, []uint64{101, 201, 301}))
-	require.NoError(t, ValidateVoters(cache, []uint64{999, 201, 301}))
-	require.ErrorContains(t, ValidateVoters(cache, []uint64{101, 102, 301}), `zone="a"`)
-	require.ErrorContains(t, ValidateVoters(cache, []uint64{101}), `zone="a"`)
 }
 
 // TestControllerConverges grows a random cluster, fails and drains stores, and applies the controller's moves
@@ -148,7 +139,7 @@ func TestControllerConverges(t *testing.T) {
 		}
 		counts := countReplicas(current)
 		require.Zero(t, counts[101]+counts[201])
-		require.Len(t, subtractIDs(current.Metadata.StoreIds, []uint64{101, 201}), ReplicaCount)
+		require.Len(t, subtractIDs(current.Metadata.StoreIds, []uint64{101, 201}), GroupZoneCount)
 		for _, a := range current.Nodes {
 			for _, b := range current.Nodes {
 				if a.Zone == b.Zone && b.StoreId != 101 && b.StoreId != 201 {
@@ -196,10 +187,10 @@ func TestPlanReconfiguration(t *testing.T) {
 		"swap voters":       {buildStatus(201, learning, true), &reconfiguration{voters: placed}},
 		"leader leaves":     {buildStatus(101, learning, true), &reconfiguration{voters: placed, transferTo: 301}},
 		"abandoned learner": {
-			buildStatus(201, multiraft.Configuration{Voters: placed, Learners: []uint64{103}}, true), &reconfiguration{voters: placed, learners: []uint64{}},
+			buildStatus(201, multiraft.Configuration{Voters: placed, Learners: []uint64{103}}, true), &reconfiguration{voters: placed},
 		},
 	} {
-		require.Equal(t, test.expected, planReconfiguration(test.status, placed), name)
+		require.Equal(t, test.expected, planStep(test.status, placed), name)
 	}
 }
 
@@ -213,7 +204,7 @@ func TestReplicaIsRemovedOnlyOnProof(t *testing.T) {
 	view.groups[1].Epoch = 0
 	require.False(t, hasMoved(view, 999, replica), "not in the topology")
 	require.False(t, hasMoved(view, 102, multiraft.Status{Group: 1, LastIndex: 101}), "the leader's report may be older than the replica")
-	view.leaders[1].Settled = false
+	view.leaders[1].MemberIds = append(view.leaders[1].MemberIds, 102)
 	require.False(t, hasMoved(view, 102, replica), "the move is in progress")
 	delete(view.leaders, 1)
 	require.False(t, hasMoved(view, 102, replica), "no leader")

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -61,6 +60,9 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 	if err := ValidateLayout(reachable, next.ShardCount); err != nil && !recovery.KeepsPlacement {
 		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
 	}
+	if len(current.Nodes) == 0 {
+		next.VotersPerZone = selectDefaultVotersPerZone(next)
+	}
 	if !recovery.KeepsPlacement {
 		next.LostStoreIds = nil
 		for _, node := range next.Nodes {
@@ -79,15 +81,14 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 			}
 		}
 	}
-	candidates := &nodepb.Topology{Nodes: reachable}
 	for _, group := range slices.Sorted(maps.Keys(lostGroups)) {
 		placed, lost := groups[group], lostGroups[group]
 		if recovery.KeepsPlacement {
-			if placed.BootstrapStoreIds, placed.StoreIds = keepVoters(next, candidates, lost.SurvivorID, placed.StoreIds); len(placed.BootstrapStoreIds) < minVoterCount {
+			if placed.BootstrapStoreIds, placed.StoreIds = keepVoters(next, reachable, lost.SurvivorID, placed.StoreIds); len(placed.BootstrapStoreIds) < minVoterCount {
 				return nil, apierror.New(reasonPrecondition, "group=%d: the reachable stores are in one zone, expected at least %d", group, minVoterCount)
 			}
 		} else {
-			placed.StoreIds = selectVoters(candidates, lost.SurvivorID, replicaCounts, seedCounts)
+			placed.StoreIds = placeGroup(reachable, GetVotersPerZone(next), lost.SurvivorID, replicaCounts, seedCounts)
 			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
 		}
 		placed.Epoch = recovery.Epoch
@@ -119,24 +120,18 @@ func (r Recovery) listAdmittedNodes(current *nodepb.Topology) []*nodepb.Node {
 }
 
 // keepVoters returns the survivor, if there is one, and the reachable stores of placedIDs as voters, with other stores
-// only if those are too few. The placement also has the unreachable stores of the remaining zones.
-func keepVoters(current, reachable *nodepb.Topology, survivorID uint64, placedIDs []uint64) (voters, placement []uint64) {
-	addStores := func(storeIDs []uint64, from *nodepb.Topology, maxCount int, isEligible func(*nodepb.Node) bool) []uint64 {
-		for _, node := range from.Nodes {
-			sharesZone := func(other *nodepb.Node) bool {
-				return other.Zone == node.Zone && slices.Contains(storeIDs, other.StoreId)
-			}
-			if len(storeIDs) < maxCount && node.StoreId != 0 && isEligible(node) && !slices.ContainsFunc(current.Nodes, sharesZone) {
-				storeIDs = append(storeIDs, node.StoreId)
-			}
+// only if those are too few. The placement also has the other stores of placedIDs.
+func keepVoters(current *nodepb.Topology, reachable []*nodepb.Node, survivorID uint64, placedIDs []uint64) (voters, placement []uint64) {
+	zones, votersPerZone := mapZones(reachable), GetVotersPerZone(current)
+	candidates := append([]uint64{survivorID}, placedIDs...)
+	voters = zones.selectVoters(candidates, votersPerZone)
+	for _, node := range reachable {
+		if len(voters) < minVoterCount {
+			candidates = append(candidates, node.StoreId)
+			voters = zones.selectVoters(candidates, votersPerZone)
 		}
-		return storeIDs
 	}
-	isPlaced := func(node *nodepb.Node) bool { return slices.Contains(placedIDs, node.StoreId) }
-	voters = addStores(nil, reachable, 1, func(node *nodepb.Node) bool { return node.StoreId == survivorID })
-	voters = addStores(voters, reachable, ReplicaCount, isPlaced)
-	voters = addStores(voters, reachable, minVoterCount, func(*nodepb.Node) bool { return true })
-	return voters, addStores(slices.Clone(voters), current, ReplicaCount, isPlaced)
+	return voters, mapZones(current.Nodes).selectVoters(slices.Concat(voters, placedIDs), votersPerZone)
 }
 
 // admitNodes adds or updates members, and returns them in name order. That includes a former store that answers in the place
@@ -156,25 +151,6 @@ func admitNodes(next *nodepb.Topology, nodes []*nodepb.Node) (members []*nodepb.
 	}
 	slices.SortFunc(members, compareNames)
 	return slices.Compact(members), nil
-}
-
-// selectVoters returns stores of distinct zones, the seed first, and adds them to the counts. The seed is the
-// survivor, or without one the store that seeds the fewest groups.
-func selectVoters(candidates *nodepb.Topology, survivorID uint64, replicaCounts, seedCounts map[uint64]int) (storeIDs []uint64) {
-	if survivorID != 0 {
-		storeIDs = append(storeIDs, survivorID)
-	}
-	for len(storeIDs) < ReplicaCount {
-		storeIDs = append(storeIDs, selectStore(candidates, storeIDs, replicaCounts, func(*nodepb.Node) bool { return true }).StoreId)
-	}
-	if survivorID == 0 {
-		slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(seedCounts[a], seedCounts[b]) })
-	}
-	for _, storeID := range storeIDs {
-		replicaCounts[storeID]++
-	}
-	seedCounts[storeIDs[0]]++
-	return storeIDs
 }
 
 // finishRecoveries returns a topology in which the groups that have committed an entry in their new epoch are no

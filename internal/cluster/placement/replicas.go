@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,74 +13,12 @@ import (
 // snapshots that a store with an empty disk receives at once.
 const maxLearnerGroups = 2
 
-// reconfiguration is the next step of one group toward its placement.
-type reconfiguration struct {
-	voters, learners []uint64
-	// transferTo, if set, takes over first, because the step would remove the leader.
-	transferTo uint64
-}
-
-// planReconfiguration returns the next step for a group's leader, or nil if it must wait or is done. A new
-// store joins as a learner. Once all new stores have caught up, one joint change replaces the old voters,
-// so the voters are in distinct zones on both sides of every change.
-func planReconfiguration(status multiraft.Status, placed []uint64) *reconfiguration {
-	configuration := status.Configuration
-	joining := subtractIDs(placed, configuration.Voters)
-	switch {
-	case configuration.IsJoint():
-		return nil
-	case !haveSameIDs(joining, configuration.Learners):
-		return &reconfiguration{voters: configuration.Voters, learners: joining}
-	case haveSameIDs(placed, configuration.Voters):
-		return nil
-	}
-	step := &reconfiguration{voters: placed}
-	for _, follower := range status.Followers {
-		if follower.IsLearner && !follower.CaughtUp {
-			return nil
-		}
-		if !slices.Contains(placed, status.LeaderID) && slices.Contains(placed, follower.StoreID) && canTakeOver(follower) {
-			step.transferTo = follower.StoreID
-		}
-	}
-	return step
-}
-
 // excludeUnfitSuccessors clears CanLead of the followers that would hand a leadership back. A leader without a successor
 // removes itself, which costs one election.
 func excludeUnfitSuccessors(view *clusterView, followers []multiraft.FollowerStatus) {
 	for index, follower := range followers {
 		followers[index].CanLead = follower.CanLead && !follower.IsLagging && view.stores[follower.StoreID].acceptsLeaders
 	}
-}
-
-// planDemotion returns the step that drops the voters whose data directories have left the topology, or nil. Such a
-// voter never votes again, but a rebooted one would wait for its report for as long as its successor takes to copy.
-// A store that is merely down stays a voter, so that any two zones suffice.
-func planDemotion(configuration multiraft.Configuration, view *clusterView) *reconfiguration {
-	voters := slices.DeleteFunc(slices.Clone(configuration.Voters), func(storeID uint64) bool { return view.stores[storeID].node == nil })
-	if configuration.IsJoint() || len(voters) == len(configuration.Voters) || len(voters) < minVoterCount {
-		return nil
-	}
-	return &reconfiguration{voters: voters, learners: configuration.Learners}
-}
-
-// planPromotion returns the step that gives a group its missing voter while another learner is still behind, or nil.
-func planPromotion(status multiraft.Status, view *clusterView) *reconfiguration {
-	configuration, placed := status.Configuration, view.groups[status.Group].StoreIds
-	if configuration.IsJoint() || len(configuration.Voters) != len(placed)-1 {
-		return nil
-	}
-	for _, follower := range status.Followers {
-		isInSameZone := func(voterID uint64) bool {
-			return view.stores[voterID].node.GetZone() == view.stores[follower.StoreID].node.GetZone()
-		}
-		if follower.IsLearner && follower.CaughtUp && slices.Contains(placed, follower.StoreID) && !slices.ContainsFunc(configuration.Voters, isInSameZone) {
-			promoted := []uint64{follower.StoreID}
-			return &reconfiguration{voters: slices.Concat(configuration.Voters, promoted), learners: subtractIDs(configuration.Learners, promoted)}
-		}
-	}
-	return nil
 }
 
 // countLearnerGroups leaves out a learner whose snapshot may never be stored.
@@ -104,11 +41,11 @@ func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) erro
 	var errs []error
 	for _, status := range led {
 		excludeUnfitSuccessors(view, status.Followers)
-		step := cmp.Or(planDemotion(status.Configuration, view), planReconfiguration(status, view.groups[status.Group].StoreIds), planPromotion(status, view))
+		step := planReconfiguration(status, view)
 		if step == nil {
 			continue
 		}
-		if len(step.learners) > 0 && len(status.Configuration.Learners) == 0 {
+		if len(subtractIDs(step.learners, status.Configuration.Voters)) > 0 && len(status.Configuration.Learners) == 0 {
 			if learnerGroupCount >= maxLearnerGroups {
 				continue
 			}
@@ -146,8 +83,8 @@ func hasMoved(view *clusterView, storeID uint64, status multiraft.Status) bool {
 	}
 	led := view.leaders[status.Group]
 	_, isMember := view.stores[storeID]
-	return isMember && led.GetSettled() && !slices.Contains(led.MemberIds, storeID) && led.AppliedIndex >= status.LastIndex &&
-		view.isPlacementDurable(status.Group)
+	return isMember && view.hasOnlyPlacedMembers(status.Group) && !slices.Contains(view.groups[status.Group].StoreIds, storeID) &&
+		led.AppliedIndex >= status.LastIndex && view.isPlacementDurable(status.Group)
 }
 
 // awaitsRemovedStore reports whether an unverified replica of the current epoch waits for a store that has left the topology. If it

@@ -22,6 +22,7 @@ type clusterView struct {
 	topology *nodepb.Topology
 	groups   []*nodepb.GroupPlacement
 	stores   map[uint64]storeView
+	zones    zoneMap
 	// leaders holds, by group, the report of the leader that has applied the most. A group is absent if
 	// no reachable store with the same topology version leads it.
 	leaders map[uint32]*nodepb.LedGroup
@@ -54,6 +55,7 @@ type storeView struct {
 
 func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now, probeInterval time.Duration) *clusterView {
 	view := &clusterView{topology: current, groups: ListGroups(current), stores: map[uint64]storeView{}, leaders: map[uint32]*nodepb.LedGroup{}}
+	view.zones = mapZones(current.GetNodes())
 	for _, node := range current.GetNodes() {
 		if node.StoreId == 0 {
 			continue
@@ -88,7 +90,8 @@ func (v *clusterView) addLedGroups(report *nodepb.ProbeResponse) (shardCount int
 	return shardCount
 }
 
-// hasSettled reports whether the store has durably recorded the group's placement, which must include it, as the voters.
+// hasSettled reports whether the store, which must be in the group's placement, has durably recorded that it votes and that no
+// store outside the placement does.
 func (s storeView) hasSettled(group uint32) bool {
 	return s.hasTopology && !slices.Contains(s.unsettledGroups, group)
 }
@@ -97,6 +100,11 @@ func (s storeView) hasSettled(group uint32) bool {
 // the earlier voters.
 func (v *clusterView) isPlacementDurable(group uint32) bool {
 	return multiraft.Configuration{Voters: v.groups[group].StoreIds}.HasQuorum(func(storeID uint64) bool { return v.stores[storeID].hasSettled(group) })
+}
+
+// hasOnlyPlacedMembers reports whether the group's leader has removed every store outside the placement.
+func (v *clusterView) hasOnlyPlacedMembers(group uint32) bool {
+	return v.leaders[group] != nil && len(subtractIDs(v.leaders[group].MemberIds, v.groups[group].StoreIds)) == 0
 }
 
 // describeLedGroup reports a leader's replica for ProbeResponse.
@@ -118,4 +126,10 @@ func haveSameIDs(a, b []uint64) bool { return len(a) == len(b) && len(subtractID
 // subtractIDs returns the IDs of a that are not in b.
 func subtractIDs(a, b []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(a), func(id uint64) bool { return slices.Contains(b, id) })
+}
+
+// moveToFront returns the IDs with the preferred ones first, and otherwise in the same order.
+func moveToFront(storeIDs []uint64, isPreferred func(storeID uint64) bool) []uint64 {
+	others := slices.DeleteFunc(slices.Clone(storeIDs), isPreferred)
+	return append(subtractIDs(storeIDs, others), others...)
 }

@@ -74,6 +74,8 @@ type Manifest struct {
 	ZoneRTT                 time.Duration `json:"zone_rtt_nanoseconds"`
 	Binary                  string        `json:"binary"`
 	HasLeases               bool          `json:"has_leases,omitempty"`
+	// FirstVotersPerZone applies to the bootstrap. The running cluster's setting may have changed since.
+	FirstVotersPerZone int `json:"first_voters_per_zone,omitempty"`
 	// Environment is added to the environment of each node.
 	Environment  []string      `json:"environment,omitempty"`
 	ProxyPID     int           `json:"proxy_pid"`

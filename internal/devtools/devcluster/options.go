@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/core/token"
 )
 
@@ -37,8 +38,10 @@ type Options struct {
 	// The following are fixed when the cluster is created. Zero selects the default, or the value of
 	// the existing cluster.
 
-	// NodesPerZone counts the nodes that are both gateway and store. The default is 1.
+	// NodesPerZone counts the nodes that are both gateway and store. The default is VotersPerZone.
 	NodesPerZone int
+	// VotersPerZone is the cluster's first value of that setting. The default is 1.
+	VotersPerZone int
 	// GatewaysPerZone counts additional nodes that are only gateways.
 	GatewaysPerZone int
 	ShardCount      int
@@ -61,6 +64,9 @@ type Options struct {
 	Environment []string
 }
 
+// CountNodesPerZone returns NodesPerZone or its default.
+func (o *Options) CountNodesPerZone() int { return cmp.Or(o.NodesPerZone, o.VotersPerZone, 1) }
+
 func (o *Options) validate() error {
 	switch {
 	case o.Directory == "":
@@ -69,6 +75,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("%w: vault_config_overrides cannot be passed to binary=%s", ErrInvalidArgument, o.Binary)
 	case o.NodesPerZone < 0 || o.NodesPerZone > maxNodesPerZone:
 		return fmt.Errorf("%w: nodes_per_zone=%d, expected 1 to %d", ErrInvalidArgument, o.NodesPerZone, maxNodesPerZone)
+	case o.VotersPerZone < 0 || o.VotersPerZone > placement.MaxVotersPerZone:
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, placement.ValidateVotersPerZone(o.VotersPerZone))
+	case o.VotersPerZone > o.CountNodesPerZone():
+		return fmt.Errorf("%w: nodes_per_zone=%d, expected at least voters_per_zone=%d", ErrInvalidArgument, o.NodesPerZone, o.VotersPerZone)
 	case o.GatewaysPerZone < 0 || o.GatewaysPerZone > maxNodesPerZone:
 		return fmt.Errorf("%w: gateways_per_zone=%d, expected 0 to %d", ErrInvalidArgument, o.GatewaysPerZone, maxNodesPerZone)
 	case o.ShardCount < 0 || o.ShardCount > token.MaxShardCount:
@@ -113,7 +123,7 @@ func (c *Cluster) planNodes(options *Options) []Node {
 	}
 	for _, zone := range Zones {
 		letter := strings.TrimPrefix(zone, "zone-")
-		for index := range cmp.Or(options.NodesPerZone, 1) {
+		for index := range options.CountNodesPerZone() {
 			addNode(fmt.Sprintf("%s%d", letter, index+1), zone, RoleGateway, RoleStore)
 		}
 		for index := range options.GatewaysPerZone {

@@ -59,6 +59,9 @@ func (o *Options) buildUpArguments() ([]string, error) {
 	if o.NodesPerZone != 0 {
 		arguments = append(arguments, fmt.Sprint("--nodes-per-zone=", o.NodesPerZone))
 	}
+	if o.VotersPerZone > 1 {
+		arguments = append(arguments, fmt.Sprint("--voters-per-zone=", o.VotersPerZone))
+	}
 	for key, value := range o.ConfigOverrides {
 		text, err := toml.Marshal(map[string]any{"value": value})
 		if err != nil {

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 )
@@ -22,18 +25,29 @@ const (
 )
 
 // bootstrap forms the cluster, which changes nothing if it was formed before, and waits until it is ready.
-func (c *Cluster) bootstrap(ctx context.Context) error {
-	request := &tessalyv1.BootstrapRequest{ShardCount: uint32(c.Manifest().ShardCount)}
+// Unless expectedVotersPerZone is zero, the cluster must have that setting.
+func (c *Cluster) bootstrap(ctx context.Context, expectedVotersPerZone int) error {
+	request := &tessalyv1.BootstrapRequest{
+		ShardCount: uint32(c.Manifest().ShardCount), VotersPerZone: uint32(cmp.Or(c.Manifest().FirstVotersPerZone, 1)),
+	}
+	var response *tessalyv1.BootstrapResponse
 	err := c.pollUntilSuccess(ctx, func() error {
 		attemptContext, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 		defer cancel()
-		return c.callNode(c.ListNodes(RoleStore)[0].Name, func(connection *grpc.ClientConn) error {
-			_, err := tessalyv1.NewClusterServiceClient(connection).Bootstrap(attemptContext, request)
+		return c.callNode(c.ListNodes(RoleStore)[0].Name, func(connection *grpc.ClientConn) (err error) {
+			response, err = tessalyv1.NewClusterServiceClient(connection).Bootstrap(attemptContext, request)
+			if status.Code(err) == codes.FailedPrecondition {
+				request.VotersPerZone = 0 // An operator has changed the setting since the first bootstrap.
+			}
 			return err
 		})
 	})
 	if err != nil {
 		return fmt.Errorf("bootstrap: %w", err)
+	}
+	if actual := int(cmp.Or(response.GetVotersPerZone(), 1)); expectedVotersPerZone != 0 && expectedVotersPerZone != actual {
+		return fmt.Errorf("%w: voters_per_zone=%d, but the cluster in directory=%s has %d: change it with 'tessaly cluster set-voters-per-zone'",
+			ErrInvalidArgument, expectedVotersPerZone, c.directory, actual)
 	}
 	return c.pollUntilSuccess(ctx, func() error {
 		if err := c.checkLeaderSpread(ctx); err != nil {

@@ -38,7 +38,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	if err == nil {
 		options.reportProgress("Waiting for %d nodes and %d shards", len(c.Manifest().Nodes), c.Manifest().ShardCount)
-		err = c.bootstrap(ctx)
+		err = c.bootstrap(ctx, options.VotersPerZone)
 	}
 	if err == nil {
 		return c, nil
@@ -86,7 +86,7 @@ func openOrCreate(options *Options) (*Cluster, error) {
 	options.reportProgress("Creating a cluster in %s", directory)
 	manifest := &Manifest{
 		Version: manifestVersion, ClusterID: pki.NewClusterID(),
-		Nodes: c.planNodes(options), ShardCount: cmp.Or(options.ShardCount, DefaultShardCount),
+		Nodes: c.planNodes(options), ShardCount: cmp.Or(options.ShardCount, DefaultShardCount), FirstVotersPerZone: options.VotersPerZone,
 	}
 	for _, node := range manifest.Nodes {
 		if err := os.MkdirAll(c.getNodeDirectory(node.Name), 0o700); err != nil {

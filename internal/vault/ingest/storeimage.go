@@ -27,16 +27,19 @@ const (
 )
 
 var (
-	errNoWitness    = errors.New("an image needs two reachable stores with a replica")
+	errNoWitness    = errors.New("an image needs two reachable stores with a replica, in different zones")
 	errImagesDiffer = status.Error(codes.DataLoss, "the stores have different rows at one position; one of them is damaged or compromised")
 )
 
-// pullStoreImage passes store an image on which two stores agree, because no hash chain covers its rows. It returns the names of
-// those stores. It tries each pair until one succeeds, and prefers to return history.ErrFork.
+// pullStoreImage passes store an image on which stores of two zones agree, because no hash chain covers its rows. It returns the
+// names of those stores. It tries each pair until one succeeds, and prefers to return history.ErrFork.
 func (f *follower) pullStoreImage(ctx context.Context, store imageStoreFunc) (names [2]string, err error) {
 	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
 	for index, first := range replicas {
 		for _, second := range replicas[index+1:] {
+			if f.options.Stores.shareZone(first.Store, second.Store) {
+				continue
+			}
 			names = [2]string{first.Store.Name, second.Store.Name}
 			pairErr := f.pullImageOfPair(ctx, first.Store, second.Store, store)
 			if pairErr == nil {

@@ -252,3 +252,9 @@ func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) 
 	})
 	return replicas, complete
 }
+
+func (s *Stores) shareZone(first, second *Store) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return first.zone == second.zone
+}

@@ -1,7 +1,6 @@
 package benchmark
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -28,7 +27,7 @@ type coreAssignment map[string][]int
 
 // computeLiveNodeCoreCount divides 60% of coreCount among the gateways and stores.
 func computeLiveNodeCoreCount(coreCount int, cluster devcluster.Options) int {
-	return coreCount * 3 / 5 / (len(devcluster.Zones) * max(cmp.Or(cluster.NodesPerZone, 1)+cluster.GatewaysPerZone, 1))
+	return coreCount * 3 / 5 / (len(devcluster.Zones) * max(cluster.CountNodesPerZone()+cluster.GatewaysPerZone, 1))
 }
 
 // usesCoreSets reports whether the benchmark confines its processes on a machine with coreCount cores.

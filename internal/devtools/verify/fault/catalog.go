@@ -24,7 +24,7 @@ const (
 	// drain and rejoin need a second store in the zone.
 	drain  = "drain"
 	rejoin = "rejoin"
-	// olderMajority needs a shard's three voters to be the cluster's only stores.
+	// olderMajority needs a shard's voters to be the cluster's only stores.
 	olderMajority = "older-majority"
 	// These lose a quorum of every shard, so they need the same.
 	trustDisk         = "trust-disk"
@@ -37,6 +37,8 @@ type definition struct {
 	class class
 	// needsRunningNodes marks a fault that is set by a call to the node.
 	needsRunningNodes bool
+	// needsMoreVoters marks a fault for clusters with more than one voter per zone.
+	needsMoreVoters bool
 	// inject fills in its injection as it proceeds, so that a partial fault is removed too.
 	inject func(i *Injector, ctx context.Context, zone string, injected *injection) error
 }
@@ -74,6 +76,11 @@ var definitions = []definition{
 	{name: "wrong-clock-start", class: classStateful, inject: (*Injector).startWithWrongClock},
 	{name: drain, class: classStateful, inject: (*Injector).drainStore},
 	{name: rejoin, class: classStateful, inject: (*Injector).removeNode},
+	{name: "set-voters", class: classStateful, needsMoreVoters: true, inject: (*Injector).changeVotersPerZone},
+	{name: "two-machines", class: classExclusive, needsMoreVoters: true, inject: (*Injector).killTwoStores},
+	{name: "zone-and-machine", class: classExclusive, needsMoreVoters: true, inject: (*Injector).killZoneAndStores},
+	{name: "dead-machine", class: classExclusive, needsMoreVoters: true, inject: (*Injector).rebootAllButOneStore},
+	{name: "zone-and-disk", class: classExclusive, needsMoreVoters: true, inject: (*Injector).rebootZoneBesideLostDisk},
 	{name: olderMajority, class: classExclusive, inject: (*Injector).rollBackMajority},
 	{name: trustDisk, class: classExclusive, inject: (*Injector).trustDisk},
 	{name: forceRecovery, class: classExclusive, inject: (*Injector).forceRecovery},
@@ -94,23 +101,34 @@ func ListNames() (names []string) {
 	return names
 }
 
-// ParseNames expands a list of faults for a cluster with nodesPerZone stores in each zone. "default" is every
-// fault that suits the cluster and needs no privilege, "all" adds full-disk, and "none" is no fault.
-func ParseNames(list []string, nodesPerZone int) (names []string, err error) {
-	unsuitable := []string{drain, rejoin}
-	if nodesPerZone > 1 {
-		unsuitable = []string{olderMajority, trustDisk, forceRecovery, forceWithoutVault}
+// describeUnmetRequirement returns "" if the fault suits the cluster.
+func (d definition) describeUnmetRequirement(nodesPerZone, votersPerZone int) string {
+	switch {
+	case nodesPerZone <= 1 && (d.name == drain || d.name == rejoin):
+		return "more than one node per zone"
+	case nodesPerZone > votersPerZone && slices.Contains([]string{olderMajority, trustDisk, forceRecovery, forceWithoutVault}, d.name):
+		return "every store to be a voter"
+	case votersPerZone <= 1 && d.needsMoreVoters:
+		return "more than one voter per zone"
+	default:
+		return ""
 	}
+}
+
+// ParseNames expands a list of faults for a cluster with nodesPerZone stores and votersPerZone voters in each zone. "default"
+// is every fault that suits the cluster and needs no privilege, "all" adds full-disk, and "none" is no fault.
+func ParseNames(list []string, nodesPerZone, votersPerZone int) (names []string, err error) {
 	for _, name := range list {
 		switch {
 		case name == "none":
 		case name == "default" || name == "all":
 			names = append(names, slices.DeleteFunc(ListNames(), func(candidate string) bool {
-				return slices.Contains(unsuitable, candidate) || candidate == fullDisk && name == "default"
+				return findDefinition(candidate).describeUnmetRequirement(nodesPerZone, votersPerZone) != "" || candidate == fullDisk && name == "default"
 			})...)
-		case slices.Contains(unsuitable, name):
-			return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d: %s and %s need more than 1, and faults that lose a quorum need 1", name, nodesPerZone, drain, rejoin)
 		case slices.Contains(ListNames(), name):
+			if requirement := findDefinition(name).describeUnmetRequirement(nodesPerZone, votersPerZone); requirement != "" {
+				return nil, fmt.Errorf("fault=%s does not suit nodes_per_zone=%d voters_per_zone=%d: it needs %s", name, nodesPerZone, votersPerZone, requirement)
+			}
 			names = append(names, name)
 		default:
 			return nil, fmt.Errorf("fault=%q, expected default, all, none or one of %s", name, strings.Join(ListNames(), ", "))

@@ -20,7 +20,6 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	callTimeout  = 10 * time.Second
-	voterCount   = 3
 )
 
 // FindLogMarker returns a text that log contains and that no log may contain, or "".
@@ -54,7 +53,7 @@ func (i *Injector) callCluster(name string, call func(tessalyv1.ClusterServiceCl
 	return errors.Join(call(tessalyv1.NewClusterServiceClient(connection)), connection.Close())
 }
 
-// WaitUntilHealthy waits until every live node is ready and every group has three verified voters.
+// WaitUntilHealthy waits until every live node is ready and every placed store is a verified voter.
 func (i *Injector) WaitUntilHealthy(ctx context.Context) error {
 	return pollUntilSuccess(ctx, func(ctx context.Context) error {
 		return i.callCluster(i.listNodes(devcluster.RoleStore, "")[0], func(service tessalyv1.ClusterServiceClient) error {
@@ -82,7 +81,7 @@ func findProblem(status *tessalyv1.ClusterStatus) error {
 	}
 	for index, group := range groups {
 		isPlaced := slices.Equal(slices.Sorted(slices.Values(group.GetVoters())), slices.Sorted(slices.Values(group.GetPlacement())))
-		if group.GetLeader() == "" || !isPlaced || len(group.GetLearners()) > 0 || verifiedCounts[index] != voterCount {
+		if group.GetLeader() == "" || !isPlaced || len(group.GetLearners()) > 0 || verifiedCounts[index] != len(group.GetPlacement()) {
 			return fmt.Errorf("group=%d has %d verified voters: %v", index, verifiedCounts[index], group)
 		}
 	}

@@ -77,12 +77,12 @@ func (i *Injector) suspendProcedures(ctx context.Context, injected *injection) e
 	})
 }
 
-// trustDisk has the operator trust a store's disk while a zone is down. Usually the disk is older, and the writes that
-// only it and the absent store had are lost. The other zones' gateways without a store keep running.
+// trustDisk has the operator trust one zone's disks while another zone is down. Usually the disks are older, and the writes that
+// only they and the absent stores had are lost. The other zones' gateways without a store keep running.
 func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injection) error {
 	others := listOtherZones(zone)
-	trusted, behind := i.listNodes(devcluster.RoleStore, others[0])[0], i.listNodes(devcluster.RoleStore, others[1])[0]
-	isOlder, isVaultBehind, command := i.hasChance(75), i.hasChance(35), []string{"cluster", "trust-disk", trusted}
+	trusted, behind := i.listNodes(devcluster.RoleStore, others[0]), i.listNodes(devcluster.RoleStore, others[1])
+	isOlder, isVaultBehind, command := i.hasChance(75), i.hasChance(35), append([]string{"cluster", "trust-disk"}, trusted...)
 	if i.hasChance(25) {
 		command = append(command, "--from-vault")
 	}
@@ -92,10 +92,10 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 		return err
 	}
 	lossStart := i.Recorder.Now()
-	if err := i.saveDisk(ctx, trusted); err != nil {
+	if err := i.saveDisks(ctx, trusted...); err != nil {
 		return err
 	}
-	stopped := []string{behind}
+	stopped := behind
 	if isVaultBehind {
 		stopped = append(stopped, i.listNodes(devcluster.RoleVault, "")...)
 	}
@@ -103,34 +103,36 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 		return err
 	}
 	wakeup.Sleep(ctx, divergenceTime)
-	err := i.killNodes(append(i.listNodes(devcluster.RoleGateway, zone), trusted)...)
+	err := i.killNodes(append(i.listNodes(devcluster.RoleGateway, zone), trusted...)...)
 	if isOlder {
-		err = errors.Join(err, i.Cluster.RestoreData(trusted))
+		for _, name := range trusted {
+			err = errors.Join(err, i.Cluster.RestoreData(name))
+		}
 	} else {
 		lossStart = i.Recorder.Now()
 	}
-	if err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(trusted), i.startNodes(append(stopped, trusted)...)); err != nil {
+	if err = errors.Join(err, i.startNodes(stopped...), i.bootNodes(trusted...)); err != nil {
 		return err
 	}
 	i.awaitsMerge = true
 	return i.overrideQuorum(ctx, injected, lossStart, append(command, "--witness-stopped")...)
 }
 
-// forceRecovery destroys two of the three stores, which have committed writes without the third.
+// forceRecovery destroys the stores of two zones, which have committed writes without the third.
 func (i *Injector) forceRecovery(ctx context.Context, zone string, injected *injection) error {
 	others := listOtherZones(zone)
-	survivor := i.listNodes(devcluster.RoleStore, zone)[0]
-	destroyed := slices.Concat(i.listNodes(devcluster.RoleStore, others[0]), i.listNodes(devcluster.RoleStore, others[1]))
+	survivors, firstDestroyed := i.listNodes(devcluster.RoleStore, zone), i.listNodes(devcluster.RoleStore, others[0])
+	destroyed := slices.Concat(firstDestroyed, i.listNodes(devcluster.RoleStore, others[1]))
 	if err := i.suspendProcedures(ctx, injected); err != nil {
 		return err
 	}
-	// Once a quorum with the survivor has committed on every shard, the survivor has every earlier write.
+	// Once a quorum with a survivor has committed on every shard, the survivors have every earlier write.
 	lossStart := i.Recorder.Now()
-	err := errors.Join(i.killNodes(destroyed[0]), i.awaitServiceWithout(ctx, others[0]), i.startNodes(destroyed[0]))
+	err := errors.Join(i.killNodes(firstDestroyed...), i.awaitServiceWithout(ctx, others[0]), i.startNodes(firstDestroyed...))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(i.awaitRecovery(ctx), i.killNodes(survivor), i.awaitServiceWithout(ctx, zone)); err != nil {
+	if err := errors.Join(i.awaitRecovery(ctx), i.killNodes(survivors...), i.awaitServiceWithout(ctx, zone)); err != nil {
 		return err
 	}
 	if err := i.destroyNodes(ctx, injected, destroyed); err != nil {
@@ -154,7 +156,11 @@ func (i *Injector) rebuildCluster(ctx context.Context, _ string, injected *injec
 	if err := i.destroyNodes(ctx, injected, i.listNodes(devcluster.RoleGateway, "")); err != nil {
 		return err
 	}
-	return i.overrideQuorum(ctx, injected, lossStart, "recovery", "rebuild", "--shards", strconv.Itoa(i.Cluster.Manifest().ShardCount))
+	err := i.overrideQuorum(ctx, injected, lossStart, "recovery", "rebuild", "--shards", strconv.Itoa(i.Cluster.Manifest().ShardCount))
+	if err != nil || i.Cluster.Manifest().FirstVotersPerZone <= 1 {
+		return err
+	}
+	return i.restoreVotersPerZone(ctx) // A rebuilt cluster has the default.
 }
 
 // destroyNodes lets the named nodes take writes, half of the time without the vault, and then replaces their disks.

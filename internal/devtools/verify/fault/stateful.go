@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,11 +28,7 @@ func (i *Injector) rebootNodes(_ context.Context, zone string, injected *injecti
 		names, injected.zones = i.listNodes(devcluster.RoleStore, ""), devcluster.Zones
 	}
 	injected.Target = strings.Join(names, ",")
-	err := i.killNodes(names...)
-	for _, name := range names {
-		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name), i.startNodes(name))
-	}
-	return err
+	return errors.Join(i.killNodes(names...), i.bootNodes(names...))
 }
 
 // eraseDisk restarts a store with an empty disk. It joins as a new store, so every group changes its members.
@@ -76,53 +73,61 @@ func (i *Injector) startWithWrongClock(_ context.Context, zone string, injected 
 	return errors.Join(i.killNodes(i.listNodes(devcluster.RoleGateway, down)...), restart(offset))
 }
 
-// saveDisk copies a store's disk, and waits until the store has rejoined.
-func (i *Injector) saveDisk(ctx context.Context, name string) error {
-	if err := errors.Join(i.killNodes(name), i.Cluster.SaveData(name), i.startNodes(name)); err != nil {
+// saveDisks copies the stores' disks, and waits until the stores have rejoined.
+func (i *Injector) saveDisks(ctx context.Context, names ...string) error {
+	err := i.killNodes(names...)
+	for _, name := range names {
+		err = errors.Join(err, i.Cluster.SaveData(name), i.startNodes(name))
+	}
+	if err != nil {
 		return err
 	}
 	return i.awaitRecovery(ctx)
 }
 
-// startFromSavedDisk starts a stopped store on its saved disk, with or without a reboot.
-func (i *Injector) startFromSavedDisk(name string) error {
-	err := i.Cluster.RestoreData(name)
-	if i.hasChance(50) {
-		err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name))
+// startFromSavedDisks starts stopped stores on their saved disks, each with or without a reboot.
+func (i *Injector) startFromSavedDisks(names ...string) (err error) {
+	for _, name := range names {
+		if err = errors.Join(err, i.Cluster.RestoreData(name)); i.hasChance(50) {
+			err = errors.Join(err, i.Cluster.ClearRuntimeDirectory(name))
+		}
 	}
-	return errors.Join(err, i.startNodes(name))
+	return errors.Join(err, i.startNodes(names...))
 }
 
 // rollBackDisk restarts a store on an older copy of its disk.
 func (i *Injector) rollBackDisk(ctx context.Context, zone string, injected *injection) error {
 	name := i.pickStore(zone, injected)
-	if err := i.saveDisk(ctx, name); err != nil {
+	if err := i.saveDisks(ctx, name); err != nil {
 		return err
 	}
 	wakeup.Sleep(ctx, divergenceTime)
-	return errors.Join(i.killNodes(name), i.startFromSavedDisk(name))
+	return errors.Join(i.killNodes(name), i.startFromSavedDisks(name))
 }
 
-// rollBackMajority leaves a majority of stores that lacks acknowledged writes. Two stores commit while the third
-// is cut off. Then one of the two goes down, the other returns on an older disk, and the third rejoins.
-// The two running stores must refuse everything until the one that is down returns.
+// rollBackMajority leaves a majority of stores that lacks acknowledged writes. The stores of two zones commit while those of the
+// third are cut off. Then one of the two zones goes down, the other returns on older disks, and the third rejoins.
+// The running stores must refuse everything until the zone that is down returns.
 func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *injection) error {
 	others := listOtherZones(zone)
-	older, down, isolated := i.pickStore(zone, injected), i.listNodes(devcluster.RoleStore, others[0])[0], i.listNodes(devcluster.RoleStore, others[1])[0]
-	injected.Target, injected.zones, injected.hold = older+" while "+down+" is down", devcluster.Zones, maximumHold
-	if err := i.saveDisk(ctx, older); err != nil {
+	older, down := i.listNodes(devcluster.RoleStore, zone), i.listNodes(devcluster.RoleStore, others[0])
+	isolated := i.listNodes(devcluster.RoleStore, others[1])
+	injected.Target, injected.zones, injected.hold = zone+" while "+others[0]+" is down", devcluster.Zones, maximumHold
+	if err := i.saveDisks(ctx, older...); err != nil {
 		return err
 	}
-	if err := i.Cluster.Isolate(isolated); err != nil {
-		return err
+	for _, name := range isolated {
+		if err := i.Cluster.Isolate(name); err != nil {
+			return err
+		}
 	}
-	// The probe commits a write on every shard, so the isolated store is behind on all of them.
-	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.Load.WaitUntilServing(ctx, []string{isolated}) }) != nil {
+	// The probe commits a write on every shard, so the isolated stores are behind on all of them.
+	if i.recordWait(ctx, history.AwaitAvailability, func(ctx context.Context) error { return i.Load.WaitUntilServing(ctx, isolated) }) != nil {
 		return errStalled
 	}
 	wakeup.Sleep(ctx, divergenceTime)
-	injected.Minority = []string{older, isolated}
-	return errors.Join(i.killNodes(older, down), i.startFromSavedDisk(older), i.Cluster.Heal())
+	injected.Minority = slices.Concat(older, isolated)
+	return errors.Join(i.killNodes(slices.Concat(older, down)...), i.startFromSavedDisks(older...), i.Cluster.Heal())
 }
 
 // drainStore moves a store's replicas to the other stores of its zone, and back when the fault is removed.
