@@ -34,7 +34,8 @@ func newIssueCertificateCommand(app *application) *cobra.Command {
 		Short: "Issue a certificate with the cluster's CA",
 		Long: `Issue a certificate with the CA in DIR, and write PREFIX.crt and PREFIX.key. A client certificate needs at
 least one reserved scope: tessaly:check, tessaly:read, tessaly:write or tessaly:revoke, optionally followed by
-:NAME_PREFIX. A node certificate needs the hosts that callers connect to. The command uses no network.`,
+:NAME_PREFIX. A prefixed writer adds scopes to accounts only with tessaly:grant or tessaly:grant:SCOPE_PREFIX.
+A node certificate needs the hosts that callers connect to. The command uses no network.`,
 		Example: `  tessaly cluster issue-certificate client edge-proxy --dir prod --scope tessaly:check
   tessaly cluster issue-certificate operator on-call --dir prod --lifetime 24h
   tessaly cluster issue-certificate node a1 --dir prod --host 10.0.1.1 --output prod/nodes/a1/node --yes`,

@@ -17,11 +17,13 @@ const (
 	PermissionRead
 	PermissionWrite
 	PermissionRevoke
+	// PermissionGrant has a prefix of scopes, where the others have one of account names.
+	PermissionGrant
 
 	permissionCount = iota
 )
 
-var permissionScopes = [permissionCount]string{"tessaly:check", "tessaly:read", "tessaly:write", "tessaly:revoke"}
+var permissionScopes = [permissionCount]string{"tessaly:check", "tessaly:read", "tessaly:write", "tessaly:revoke", "tessaly:grant"}
 
 // String returns the scope that grants the permission on every name.
 func (p Permission) String() string { return permissionScopes[p] }

@@ -7,7 +7,6 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/core/validity"
 )
 
 func (e *evaluator) createAccount(request *tessalyv1.CreateAccountRequest) (effect, error) {
@@ -41,16 +40,6 @@ func (e *evaluator) createAccount(request *tessalyv1.CreateAccountRequest) (effe
 // would be revoked although it was created later.
 func newSameEntryError(name string) error {
 	return newPreconditionError("account=%q: an earlier operation of this batch revoked the name; send this operation in a separate request", name)
-}
-
-// authorizeScopeChange lets only an operator add a reserved scope.
-func (e *evaluator) authorizeScopeChange(oldScopes, newScopes []string) error {
-	for _, scope := range newScopes {
-		if validity.IsReservedScope(scope) && !slices.Contains(oldScopes, scope) {
-			return e.access.RequireOperator("grant a reserved scope")
-		}
-	}
-	return nil
 }
 
 // findAccountForWrite returns an existing account that the principal may change.

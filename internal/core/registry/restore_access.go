@@ -58,7 +58,8 @@ func mergeAccountAccess(live, target AccountAccess, written *logentry.FencedWrit
 	merged := target
 	if written.GetScopes() {
 		merged.Scopes = slices.DeleteFunc(slices.Clone(live.Scopes), func(scope string) bool {
-			return validity.IsReservedScope(scope) && target.lacksScope(scope) && !written.GetScopesByOperator()
+			isUngranted := validity.IsReservedScope(scope) && !written.GetScopesByOperator() || slices.Contains(written.GetUngrantedScopes(), scope)
+			return isUngranted && target.lacksScope(scope)
 		})
 	}
 	if written.GetDisabled() && (live.Disabled || written.GetDisabledByOperator() || !HasReservedScope(merged.Scopes)) {

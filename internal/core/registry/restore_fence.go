@@ -92,6 +92,9 @@ func (e *evaluator) recordFencedWrite(name string, previousUID uint64, fields wr
 	} else if fields == (writtenFields{}) {
 		return
 	}
+	if fields.scopes {
+		row.UngrantedScopes = e.listUngrantedScopes(e.loadAccount(name).row.GetScopes(), row)
+	}
 	row.Scopes, row.Disabled, row.Document = row.GetScopes() || fields.scopes, row.GetDisabled() || fields.disabled, row.GetDocument() || fields.document
 	if e.access.isOperator {
 		row.ScopesByOperator, row.DisabledByOperator = row.GetScopesByOperator() || fields.scopes, row.GetDisabledByOperator() || fields.disabled

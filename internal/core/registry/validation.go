@@ -94,11 +94,14 @@ func ValidateScope(scope string) error {
 	if err := validateText("scope", scope, MaxScopeLength, labelAlphabet); err != nil || !validity.IsReservedScope(scope) {
 		return err
 	}
-	_, prefix, ok := parseReservedScope(scope)
+	permission, prefix, ok := parseReservedScope(scope)
 	if !ok {
 		return newArgumentError("scope=%q: expected one of %s, optionally followed by :PREFIX", scope, strings.Join(permissionScopes[:], ", "))
 	}
-	if prefix == "" {
+	if permission == PermissionGrant && validity.IsReservedScope(prefix) {
+		return newArgumentError("scope=%q: expected a prefix of application scopes, because only an operator grants reserved ones", scope)
+	}
+	if prefix == "" || permission == PermissionGrant {
 		return nil
 	}
 	return ValidatePrefix(prefix)

@@ -100,5 +100,5 @@ func (e Environment) MayAdminTokenBeExpired(principalName string) bool {
 
 func allowsWrites(scope string) bool {
 	permission, _, isReserved := parseReservedScope(scope)
-	return isReserved && (permission == PermissionWrite || permission == PermissionRevoke)
+	return isReserved && (permission == PermissionWrite || permission == PermissionRevoke || permission == PermissionGrant)
 }

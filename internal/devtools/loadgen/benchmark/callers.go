@@ -80,8 +80,14 @@ func (s *CallerSet) getLastGateway() *tessalyv1.Endpoint { return s.Gateways[len
 func (s *CallerSet) createAdminIdentity(ctx context.Context, prefix string) (client.Options, error) {
 	// The name is outside the prefix, so a restore of the dataset does not remove it.
 	name := "bench-caller/" + strings.ToLower(rand.Text())
-	scopes := []string{"tessaly:check:" + prefix, "tessaly:write:" + prefix, "tessaly:revoke:" + prefix}
-	if _, err := s.target.control.Write(ctx, client.CreateAccount{Name: name, Scopes: scopes}); err != nil {
+	scopes := []string{"tessaly:check:" + prefix, "tessaly:write:" + prefix, "tessaly:revoke:" + prefix, "tessaly:grant"}
+	_, err := s.target.control.Write(ctx, client.CreateAccount{Name: name, Scopes: scopes})
+	if reason := client.ReasonOf(err); reason == client.ReasonInvalidArgument || reason == client.ReasonFailedPrecondition {
+		// A cluster with a member of the previous release neither accepts nor requires the last scope.
+		scopes = scopes[:len(scopes)-1]
+		_, err = s.target.control.Write(ctx, client.CreateAccount{Name: name, Scopes: scopes})
+	}
+	if err != nil {
 		return client.Options{}, err
 	}
 	s.adminAccount = name

@@ -1,0 +1,55 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/validity"
+)
+
+// authorizeScopeChange checks each scope that a write adds to an account. See journal/granting-scopes.md.
+func (e *evaluator) authorizeScopeChange(oldScopes, newScopes []string) error {
+	for _, scope := range newScopes {
+		if !slices.Contains(oldScopes, scope) {
+			if err := e.authorizeGrant(scope); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *evaluator) authorizeGrant(scope string) error {
+	if e.lacksGrant(scope) {
+		required := PermissionGrant.String() + ":" + scope
+		return apierror.New(reasonPermissionDenied,
+			"principal=%q has a prefixed %s, and may not add scope=%q to an account; add the scope %s, or one with a shorter prefix, to its credential",
+			e.access.principalName, PermissionWrite, scope, required[:min(len(required), MaxScopeLength)])
+	}
+	if !validity.IsReservedScope(scope) {
+		return nil
+	}
+	if err := e.access.RequireOperator("grant a reserved scope"); err != nil {
+		return err
+	}
+	if permission, _, _ := parseReservedScope(scope); permission == PermissionGrant && e.UpgradeError != nil {
+		return newPreconditionError("scope=%q requires an upgraded cluster: %v", scope, e.UpgradeError)
+	}
+	return nil
+}
+
+// lacksGrant reports whether scope is an application scope that the principal may not add to an account. The rule starts when
+// every member is upgraded, because no admin token can have PermissionGrant before that.
+func (e *evaluator) lacksGrant(scope string) bool {
+	// A leader may learn of the upgrade after a credential has received the permission.
+	isEnforced := e.UpgradeError == nil || e.access.AllowsAny(PermissionGrant)
+	return isEnforced && !validity.IsReservedScope(scope) && !e.access.AllowsAll(PermissionWrite) && !e.access.Allows(PermissionGrant, scope)
+}
+
+// listUngrantedScopes returns ungranted_scopes of a name's row after the principal has written scopes. earlier is the row before that.
+func (e *evaluator) listUngrantedScopes(scopes []string, earlier *logentry.FencedWriteRow) []string {
+	return slices.DeleteFunc(slices.Clone(scopes), func(scope string) bool {
+		return !e.lacksGrant(scope) || earlier.GetScopes() && !slices.Contains(earlier.GetUngrantedScopes(), scope)
+	})
+}
