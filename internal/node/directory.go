@@ -22,8 +22,9 @@ const (
 	metadataFileName = "metadata-applied"
 
 	ownerFormatVersion = 1
-	// storeOwnerFormatVersion adds nothing. Earlier releases refuse it, because their stores would ignore acknowledged revocations.
-	storeOwnerFormatVersion = 2
+	// storeOwnerFormatVersion adds nothing. Earlier releases refuse it, because their stores would misapply the rows of
+	// logentry.FormatLevel. It rises with that level.
+	storeOwnerFormatVersion = 3
 )
 
 // lostDiskAdvice ends an error that no restart can repair.
@@ -76,8 +77,8 @@ func (d *dataDirectory) claimOwnership(expected directoryOwner) error {
 	switch err := json.Unmarshal(data, &found); {
 	case err != nil:
 		return fmt.Errorf("parse %s: %w; %s", ownerFileName, err, lostDiskAdvice)
-	case found.FormatVersion != ownerFormatVersion && found.FormatVersion != storeOwnerFormatVersion:
-		return fmt.Errorf("format_version=%d, expected %d or %d", found.FormatVersion, ownerFormatVersion, storeOwnerFormatVersion)
+	case found.FormatVersion < ownerFormatVersion || found.FormatVersion > storeOwnerFormatVersion:
+		return fmt.Errorf("format_version=%d, expected %d to %d; a later release may have written it", found.FormatVersion, ownerFormatVersion, storeOwnerFormatVersion)
 	case found.ClusterID != expected.ClusterID || found.NodeName != expected.NodeName:
 		return fmt.Errorf("it belongs to node %q of cluster %q, expected node %q of cluster %q",
 			found.NodeName, found.ClusterID, expected.NodeName, expected.ClusterID)

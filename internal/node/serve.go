@@ -165,6 +165,7 @@ func waitForClose(closed <-chan struct{}, timeout time.Duration) {
 
 func (n *node) newNodeServer() *transport.NodeServer {
 	server := transport.NewNodeServer(n.credentials)
+	server.RequireFormatLevel(n.topology)
 	n.pool.Multiplexer().RegisterService(server)
 	n.placement.RegisterServices(server)
 	n.recovery.RegisterNodeServices(server)

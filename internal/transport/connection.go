@@ -16,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
 
@@ -41,8 +42,9 @@ type Connection struct {
 	name, authority   string
 	resolveAddress    func() (string, error)
 	directCredentials credentials.TransportCredentials
-	// multiplexer is that of the Pool, or nil.
+	// multiplexer and members are those of the Pool, or nil.
 	multiplexer *Multiplexer
+	members     *topology.Cache
 	// unaryCallCount is the number of unary calls in progress. hasStreams is set by the first gRPC stream.
 	unaryCallCount atomic.Int64
 	hasStreams     atomic.Bool
@@ -54,12 +56,13 @@ type Connection struct {
 // Dial returns a connection to the node with the given name; an empty name accepts any node of the
 // cluster. resolveAddress is called for each connection attempt.
 func Dial(identity *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
-	directConfig := identity.ClientConfig(pki.RoleNode, name)
-	directConfig.NextProtos, directConfig.DynamicRecordSizingDisabled = []string{directProtocol}, true
-	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress, directCredentials: identity.TransportCredentials(directConfig)}
+	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress}
+	directConfig := c.newClientConfig(identity, level5DirectProtocol, directProtocol)
+	directConfig.DynamicRecordSizingDisabled = true
+	c.directCredentials = identity.TransportCredentials(directConfig)
 	var err error
 	c.ClientConn, err = grpc.NewClient("passthrough:///"+c.authority,
-		grpc.WithTransportCredentials(identity.TransportCredentials(identity.ClientConfig(pki.RoleNode, name))),
+		grpc.WithTransportCredentials(identity.TransportCredentials(c.newClientConfig(identity, level5GRPCProtocol))),
 		grpc.WithPerRPCCredentials(wireVersionSender{}),
 		grpc.WithContextDialer(c.openSharedSocket),
 		grpc.WithUnaryInterceptor(c.countUnaryCall),

@@ -59,7 +59,7 @@ func (c *Connection) connectDirectly(streamContext context.Context) (*directStre
 	if err != nil {
 		return nil, err // The handshake has closed the socket.
 	}
-	if protocol := getProtocol(info); protocol != directProtocol {
+	if protocol := getProtocol(info); !isDirectProtocol(protocol) {
 		_ = connection.Close()
 		return nil, fmt.Errorf("protocol=%q, expected %q", protocol, directProtocol)
 	}

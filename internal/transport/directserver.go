@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // lingerTimeout bounds the wait for the client to read a direct stream to its status and close it. Closing the socket
@@ -33,6 +34,8 @@ type NodeServer struct {
 	directHandlers map[string]func(grpc.ServerStream) error
 	// multiplexer is set by Multiplexer.RegisterService.
 	multiplexer *Multiplexer
+	// members is set by RequireFormatLevel.
+	members *topology.Cache
 	// ctx is the parent of every direct stream.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -69,7 +72,7 @@ func (d dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credent
 	shortenRetransmissionTimeout(raw)
 	socket := nonblocking.NewSocket(raw)
 	connection, info, err := d.TransportCredentials.ServerHandshake(socket)
-	if err != nil || getProtocol(info) != directProtocol {
+	if err != nil || !isDirectProtocol(getProtocol(info)) {
 		return connection, info, err
 	}
 	_ = raw.SetDeadline(time.Time{}) // An error means that the socket is closed, which the first read reports.
@@ -111,7 +114,7 @@ func (n *NodeServer) runDirectHandler(call *directServerStream) error {
 		return status.Errorf(codes.Internal, "frame_kind=%d, expected %d", kind, frameOpen)
 	}
 	version, method, _ := strings.Cut(string(payload), " ")
-	if err := authorizeNodeCall(metadata.NewIncomingContext(call.ctx, metadata.Pairs(wireVersionHeader, version)), n.credentials, method); err != nil {
+	if err := n.authorizeCall(metadata.NewIncomingContext(call.ctx, metadata.Pairs(wireVersionHeader, version)), method); err != nil {
 		return err
 	}
 	handler := n.directHandlers[method]
@@ -121,6 +124,9 @@ func (n *NodeServer) runDirectHandler(call *directServerStream) error {
 	caller, err := n.credentials.IdentifyCaller(call.ctx)
 	if err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	if n.members != nil {
+		go n.watchFormatLevel(call.stream, caller)
 	}
 	call.stream.enableSharing(n.multiplexer, caller)
 	return handler(call)

@@ -77,7 +77,7 @@ func (p *Pool) DialNode(name string, lane Lane) (grpc.ClientConnInterface, error
 	if err != nil {
 		return nil, err
 	}
-	p.connections[key], connection.multiplexer = connection, p.multiplexer
+	p.connections[key], connection.multiplexer, connection.members = connection, p.multiplexer, p.topology
 	return connection, nil
 }
 

@@ -50,18 +50,19 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config := credentials.NodeServerConfig()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{directProtocol}, true // gRPC adds HTTP/2.
+	config.NextProtos = []string{level5DirectProtocol, directProtocol, level5GRPCProtocol} // gRPC adds HTTP/2.
+	config.DynamicRecordSizingDisabled = true
 	options := append(newServerOptions(),
 		grpc.Creds(LimitHandshakes(dispatchingCredentials{credentials.TransportCredentials(config), server})),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Second, Timeout: 3 * time.Second}),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := authorizeNodeCall(ctx, credentials, info.FullMethod); err != nil {
+			if err := server.authorizeCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := authorizeNodeCall(stream.Context(), credentials, info.FullMethod); err != nil {
+			if err := server.authorizeCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
 			return handler(service, stream)
@@ -86,8 +87,8 @@ func newServerOptions() []grpc.ServerOption {
 	}
 }
 
-func authorizeNodeCall(ctx context.Context, credentials *pki.Credentials, fullMethod string) error {
-	identity, err := credentials.IdentifyCaller(ctx)
+func (n *NodeServer) authorizeCall(ctx context.Context, fullMethod string) error {
+	identity, err := n.credentials.IdentifyCaller(ctx)
 	if err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
@@ -98,7 +99,7 @@ func authorizeNodeCall(ctx context.Context, credentials *pki.Credentials, fullMe
 	if versions := metadata.ValueFromIncomingContext(ctx, wireVersionHeader); len(versions) != 1 || versions[0] != wireVersion {
 		return status.Errorf(codes.FailedPrecondition, "wire_version=%q, expected %q", strings.Join(versions, ","), wireVersion)
 	}
-	return nil
+	return n.checkCallerFormatLevel(ctx, identity)
 }
 
 func isServiceAllowed(role pki.Role, service string) bool {
