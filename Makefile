@@ -33,7 +33,7 @@ simulate:
 		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/devtools/simulation
 
 # Upgrades a cluster under load from the commit RELEASE, one zone at a time. It needs that commit in the clone.
-RELEASE := 3c33107
+RELEASE := e4225d2
 test-upgrade: build
 	rm -rf bin/release && mkdir bin/release
 	git archive --output bin/release/source.tar $(RELEASE)

@@ -57,7 +57,7 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 	options.WaitTimeout = cmp.Or(options.WaitTimeout, DefaultWaitTimeout)
 	load, err := workload.New(workload.Options{
 		Target: options.Target, Seed: options.Seed, Prefix: options.Prefix, RecorderID: recorderID,
-		IsUpgrade: options.IsUpgrade, FailoverTimeout: options.FailoverTimeout,
+		FailoverTimeout: options.FailoverTimeout,
 	}, recorder)
 	if err != nil {
 		return nil, err

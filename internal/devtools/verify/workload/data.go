@@ -108,7 +108,7 @@ func (w *worker) setTokenAttributes(request *history.Request) {
 		request.Scope = w.pickScopes(request.Account)
 	}
 	audiences := w.pickSubset([]string{otherAudience}, 30)
-	if w.hasChance(75) || w.options.IsUpgrade {
+	if w.hasChance(75) {
 		audiences = append(audiences, mainAudience)
 	}
 	if w.hasChance(10) {
@@ -120,7 +120,7 @@ func (w *worker) setTokenAttributes(request *history.Request) {
 
 // setRequirement gives a check a random requirement, or none. A TokenReview always has an audience, and cannot name a scope.
 func (w *worker) setRequirement(request *history.Request, protocol string) {
-	isRandom := !w.options.IsUpgrade && w.hasChance(requirementPercent)
+	isRandom := w.hasChance(requirementPercent)
 	if isRandom && w.hasChance(40) {
 		request.Audience = pick(w, []string{mainAudience, otherAudience})
 	} else if protocol == protocolTokenReview {

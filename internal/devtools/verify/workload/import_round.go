@@ -35,17 +35,14 @@ func (w *worker) runImportRound(ctx context.Context) {
 		return
 	}
 	token, request := w.generateImport(account, computeSecretIndex(account))
-	if !w.options.IsUpgrade && w.hasChance(tombstonePercent) {
+	if w.hasChance(tombstonePercent) {
 		if w.repeatWriteBySecret(ctx, history.RevokeToken, history.Request{Account: account, TokenID: token.id, IsTombstone: true}, token.secret) {
 			w.checkAroundRepeatedImport(ctx, token)
 		}
 		return
 	}
-	// A gateway that has answered for an unknown secret must not keep that answer. The first release
-	// calls such a secret malformed without asking a quorum, which is right because no import commits while it runs.
-	if !w.options.IsUpgrade {
-		w.checkOnEachGateway(ctx, token)
-	}
+	// A gateway that has answered for an unknown secret must not keep that answer.
+	w.checkOnEachGateway(ctx, token)
 	if !w.repeatWriteBySecret(ctx, history.IssueToken, request, token.secret) {
 		return
 	}

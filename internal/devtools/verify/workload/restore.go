@@ -69,7 +69,7 @@ func (r *restoreRound) writeRandomly(ctx context.Context) (commitTimes []history
 	for index, account := range r.names {
 		if r.accounts.addAccount(account, false); index > 0 { // The first account may be created later, or never.
 			r.send(ctx, history.CreateAccount, account)
-			if r.options.IsUpgrade || !r.hasChance(importPercent) {
+			if !r.hasChance(importPercent) {
 				r.send(ctx, history.IssueToken, account)
 			} else if token, request := r.generateImport(account, computeSecretIndex(account)); r.repeatWriteBySecret(ctx, history.IssueToken, request, token.secret) {
 				r.imported = append(r.imported, token)
@@ -106,7 +106,7 @@ func (r *restoreRound) restore(ctx context.Context, targetTime history.Time) (hi
 	if r.recorder.AddResult(opening, err); err != nil {
 		return 0, err
 	}
-	for count := r.random.IntN(fencedWriteCount + 1); count > 0 && !r.options.IsUpgrade; count-- {
+	for count := r.random.IntN(fencedWriteCount + 1); count > 0; count-- {
 		r.send(ctx, pick(r.worker, []history.Kind{history.UpdateAccount, history.IssueToken}), pick(r.worker, r.names))
 	}
 	application := &history.Event{Kind: history.ApplyRestore, Request: request, Start: r.recorder.Now()}

@@ -42,8 +42,6 @@ type Options struct {
 	Prefix string
 	// RecorderID is unique among the recorders that share Prefix.
 	RecorderID string
-	// IsUpgrade limits the load to requests that the first release answers as the current code does.
-	IsUpgrade bool
 	// FailoverTimeout limits a check of the Go client that fails over. Zero selects the client's default.
 	FailoverTimeout time.Duration
 }
