@@ -76,6 +76,9 @@ func TestGenerateReleasedData(t *testing.T) {
 	c.writeDocuments(releasedPrefix+"tail-documents/", []int{64, 1024, 32 << 10})
 	data.ApprovedJob, data.UnapprovedJob = c.damageDocuments(releasedPrefix+"documents/"), c.damageDocuments(releasedPrefix+"tail-documents/")
 	c.writeCredentials(data)
+	if c.hasImports && release != "3c33107" {
+		c.writeLevel4Rows(data)
+	}
 	c.waitForNextSecond()
 	end := time.Now()
 	c.waitForArchive(end)
@@ -268,6 +271,18 @@ func (c *releaseGenerator) writeCredentials(data *releasedData) {
 	_, data.UnissuedTokenID = client.GenerateToken(data.UnissuedAccount, time.Now().Add(releasedTokenTTL))
 	c.writeModelled(client.RevokeToken{TokenID: data.UnissuedTokenID})
 	time.Sleep(time.Until(c.model.Issued[expiring.TokenID].ExpireTime))
+}
+
+// writeLevel4Rows revokes a native secret by its SHA-256 before its issuance, and withdraws an admin account's scope. The other
+// rows of that format level come from the prefix revocations, the recovery and the finished job.
+func (c *releaseGenerator) writeLevel4Rows(data *releasedData) {
+	secret, id := client.GenerateToken(data.UnissuedAccount, time.Now().Add(releasedTokenTTL))
+	c.commitWrite(client.RevokeImportedToken{SHA256: client.ComputeSHA256(secret)})
+	data.WildcardTokenIDs = []string{id}
+
+	formerAdmin := releasedPrefix + "former-admin"
+	c.writeModelled(client.CreateAccount{Name: formerAdmin, Scopes: []string{"ordinary", "tessaly:write"}})
+	c.writeModelled(client.UpdateAccount{Name: formerAdmin, Scopes: &[]string{"ordinary"}})
 }
 
 // openJobs opens both jobs, and gives the release three seconds for the approved one.

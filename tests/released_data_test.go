@@ -50,6 +50,8 @@ type releasedData struct {
 	ApprovedJob, UnapprovedJob releasedJob
 	// UnissuedTokenID was revoked before its issuance on UnissuedAccount.
 	UnissuedTokenID, UnissuedAccount string
+	// WildcardTokenIDs are like UnissuedTokenID, but were revoked by the SHA-256 of their secrets.
+	WildcardTokenIDs []string
 	// AdminTokenID names a token that may read.
 	AdminTokenID string
 	Policy       vaultPolicy
@@ -88,13 +90,15 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		c.model.applyRestore(data.UnapprovedJob.Prefix, data.UnapprovedJob.TargetTime, job.CloseTime)
 		c.requireModelledContent("after the approval of the open job", c.operator)
 
-		_, err := c.operator.Write(c.ctx, client.IssueToken{Account: data.UnissuedAccount, TokenID: data.UnissuedTokenID})
-		require.Equal(t, client.OutcomeRejected, client.OutcomeOf(err), "issuance of a revoked ID")
+		for _, id := range append(data.WildcardTokenIDs, data.UnissuedTokenID) {
+			_, err := c.operator.Write(c.ctx, client.IssueToken{Account: data.UnissuedAccount, TokenID: id})
+			require.Equal(t, client.OutcomeRejected, client.OutcomeOf(err), "issuance of the revoked token_id=%s", id)
+		}
 		admin := c.openClient(func(options *client.Options) {
 			options.TLS.Certificates, options.TLS.GetClientCertificate = nil, nil
 			options.AdminToken = c.model.Issued[data.AdminTokenID].Secret
 		})
-		_, err = admin.GetAccount(c.ctx, data.UnissuedAccount)
+		_, err := admin.GetAccount(c.ctx, data.UnissuedAccount)
 		require.NoError(t, err, "read with an admin token")
 		c.requireReleasedImports(data)
 
