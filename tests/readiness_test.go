@@ -59,3 +59,9 @@ func TestNodeIsNotReadyUntilItsStoreVotes(t *testing.T) {
 	require.NoError(t, c.Heal())
 	c.waitForHTTPStatus("a1", "/readyz", http.StatusOK)
 }
+
+func TestStatusWaitEndsAtItsTimeout(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	require.NoError(t, c.KillNodes("c1"))
+	c.newRunner().runText(exitUnavailable, "--timeout", "1s", "cluster", "status", "--wait")
+}

@@ -30,3 +30,10 @@ func TestAccountImportRefusesInputWithoutAccounts(t *testing.T) {
 		require.Contains(t, stderr, "the input has no account")
 	}
 }
+
+func TestHelpShowsOneDefaultPerFlag(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand(new(application))}; len(commands) > 0; {
+		require.NotRegexp(t, `\(default.*\(default`, commands[0].LocalFlags().FlagUsages(), commands[0].CommandPath())
+		commands = append(commands[1:], commands[0].Commands()...)
+	}
+}

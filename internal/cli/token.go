@@ -74,7 +74,8 @@ here and only its digest is sent, so it cannot be shown again.`,
 	command.Flags().StringArrayVar(&operation.Scopes, "scope", nil, "limit the token to this `scope`; repeat the flag for more")
 	command.Flags().StringArrayVar(&operation.Audiences, "audience", nil, "an `audience` of the token; repeat the flag for more")
 	command.Flags().Uint32Var(&operation.RevocationsPerMinute, "revocations-per-minute", 0, "revocation rate limit of an admin token")
-	command.Flags().TextVar(&writeBytesPerMinute, "write-bytes-per-minute", config.ByteSize(0), "limit on the `size` that an admin token's writes store (default 4GiB)")
+	command.Flags().TextVar(&writeBytesPerMinute, "write-bytes-per-minute", config.ByteSize(0), "limit on the `size` that an admin token's writes store")
+	command.Flags().Lookup("write-bytes-per-minute").DefValue = "4GiB" // The server applies it in place of zero.
 	flags.registerDocumentFile(command)
 	flags.registerRequestID(command)
 	return command
