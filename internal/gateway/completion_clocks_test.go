@@ -16,11 +16,11 @@ func TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree(t *testing.
 		g := buildRefusingGateway(nil)
 		g.shards.Store(&[]*shard{newShard(0, new(prober))})
 		call := &writeCall{writeSender: writeSender{gateway: g, withdrawnAccounts: map[string]int64{"admin": 0}}, ctx: t.Context(), operations: []*tessalyv1.Operation{{}}}
-		require.ErrorContains(t, call.completeRevocation(nil), "have not compared")
+		require.ErrorContains(t, call.completeWithdrawals(), "have not compared")
 		g.majorityTime.SetAgreed(true)
-		require.NoError(t, call.completeRevocation(nil))
+		require.NoError(t, call.completeWithdrawals())
 
 		g.majorityTime.SetOrigin(clock.NewPoint(g.options.Clock.ReadOrigin()).Widen(15 * time.Second))
-		require.ErrorContains(t, call.completeRevocation(nil), "the clocks differ")
+		require.ErrorContains(t, call.completeWithdrawals(), "the clocks differ")
 	})
 }

@@ -107,6 +107,11 @@ func (c *writeCall) run() {
 			return
 		}
 	}
+	if c.operations[0].GetRevokePrefix() != nil {
+		c.reserved.releaseCPU()
+		c.gateway.writeWorkers.start(c.revokePrefix)
+		return
+	}
 	c.send(c.ctx, c.requestID, c.fingerprint, c.parts, len(c.operations), func(results []*tessalyv1.WriteResult) {
 		for index, operation := range c.operations {
 			c.gateway.metrics.countOperation(operation, results[index])
@@ -116,15 +121,15 @@ func (c *writeCall) run() {
 		}
 		c.gateway.metrics.denials.recordResults(c.principal.GetName(), results)
 		aliases := c.listRevokedAliases(results)
-		if len(aliases) == 0 && !c.needsCompletion(results) {
+		if len(aliases) == 0 && len(c.withdrawnAccounts) == 0 {
 			c.finish(results, nil)
 			return
 		}
 		c.reserved.releaseCPU()
 		c.gateway.writeWorkers.start(func() {
 			var err error
-			if c.revokeNativeTokensOfAliases(aliases); c.needsCompletion(results) {
-				err = c.completeRevocation(results)
+			if c.revokeNativeTokensOfAliases(aliases); len(c.withdrawnAccounts) > 0 {
+				err = c.completeWithdrawals()
 			}
 			c.finish(results, err)
 		})
@@ -281,8 +286,9 @@ type writeSender struct {
 	withdrawnAccounts map[string]int64
 	// withdrawalHash covers the commit times of those results.
 	withdrawalHash uint64
-	// tokenGenerationTime is that of nodepb.WriteRequest.
+	// tokenGenerationTime and attemptNonce are those of nodepb.WriteRequest.
 	tokenGenerationTime int64
+	attemptNonce        uint64
 }
 
 func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {
@@ -324,9 +330,6 @@ func (w *sentWrite) finishPart() {
 		for partIndex, index := range part.indexes {
 			results[index] = mergeResults(results[index], part.results[partIndex])
 		}
-	}
-	if len(results) == 1 && len(w.parts) > 1 {
-		results[0] = correctInterruptedResult(results[0], w.parts, topology.ComputeFormatLevel(w.sender.gateway.options.Topology.Get()))
 	}
 	w.sender.takeWithdrawnAccounts(results)
 	w.done(results)

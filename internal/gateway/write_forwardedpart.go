@@ -74,6 +74,7 @@ func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 		ArrivalTime:            s.arrival.computeTime(p.shard.number),
 		ArrivalTopologyVersion: s.arrival.computeTopologyVersion(),
 		TokenGenerationTime:    s.tokenGenerationTime,
+		AttemptNonce:           s.attemptNonce,
 		ObservedCommitTime:     s.gateway.observedCommitTime.Load(),
 		FirstAttempt:           p.call.lastErr == nil,
 		IndexUsage:             p.shard.measureIndexUsage(),

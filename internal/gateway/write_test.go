@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/logentry"
 )
 
 // TestPartialPrefixRevocationIsUnknown checks that an operation on all shards is reported as rejected only
@@ -25,10 +24,6 @@ func TestPartialPrefixRevocationIsUnknown(t *testing.T) {
 		return merged
 	}
 	require.EqualValues(t, 3, merge(commit(1), commit(3), commit(2)).GetCommitTime().GetSeconds())
-	for last, expected := range map[int64]int64{2: 2, 3: 1} {
-		parts := []*writePart{{results: []*tessalyv1.WriteResult{commit(last)}}, {results: []*tessalyv1.WriteResult{commit(1)}}}
-		require.Equal(t, expected, correctInterruptedResult(commit(last), parts, logentry.PrefixTimeFormatLevel).GetCommitTime().GetSeconds())
-	}
 	require.Equal(t, overloaded, merge(overloaded, overloaded))
 	for _, merged := range []*tessalyv1.WriteResult{merge(commit(1), overloaded, commit(2)), merge(overloaded, commit(1), overloaded)} {
 		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, merged.GetError().GetReason())

@@ -149,8 +149,11 @@ type WriteRequest struct {
 	UnresolvedSecrets []byte `protobuf:"bytes,20,opt,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty"`
 	// When the Go client generated the request's new token IDs, in Unix nanoseconds. Zero if the caller may have used them before.
 	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Identifies the gateway's call of a prefix revocation. The shard stores it with the result, so a repeat learns which call has
+	// committed the part. Zero until every node is upgraded.
+	AttemptNonce  uint64 `protobuf:"fixed64,35,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -270,6 +273,13 @@ func (x *WriteRequest) GetUnresolvedSecrets() []byte {
 func (x *WriteRequest) GetTokenGenerationTime() int64 {
 	if x != nil {
 		return x.TokenGenerationTime
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetAttemptNonce() uint64 {
+	if x != nil {
+		return x.AttemptNonce
 	}
 	return 0
 }
@@ -2995,7 +3005,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
-	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\xe2\x04\n" +
+	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\x87\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -3013,7 +3023,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16authorization_deadline\x18\f \x01(\x10R\x15authorizationDeadline\x128\n" +
 	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x12-\n" +
 	"\x12unresolved_secrets\x18\x14 \x01(\fR\x11unresolvedSecrets\x122\n" +
-	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\"G\n" +
+	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\x12#\n" +
+	"\rattempt_nonce\x18# \x01(\x06R\fattemptNonce\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -7,11 +7,5 @@ const FormatLevel = 5
 // MinPeerFormatLevel is the FormatLevel of the previous release, the only one from which a rolling upgrade can start.
 const MinPeerFormatLevel = 4
 
-// IssuanceHoldFormatLevel is the first FormatLevel with KindIssuanceHolds.
-const IssuanceHoldFormatLevel = 3
-
-// PrefixTimeFormatLevel is the first FormatLevel whose gateways can report the earliest commit time of a prefix revocation.
-const PrefixTimeFormatLevel = 2
-
 // AliasFormatLevel is the first FormatLevel with KindAlias.
 const AliasFormatLevel = 1

@@ -69,7 +69,7 @@ func buildIndex(recorded *history.History) *index {
 	for _, attempts := range indexed.attempts {
 		if write := combineAttempts(attempts); write != nil {
 			for _, affected := range indexed.selectPartitions(write.Request) {
-				affected.writes = append(affected.writes, write)
+				affected.writes = append(affected.writes, slices.Repeat([]*history.Event{write}, countApplications(write, attempts))...)
 			}
 		}
 	}
@@ -98,6 +98,22 @@ func combineAttempts(attempts []*history.Event) *history.Event {
 	write := *attempts[position]
 	write.Start = attempts[0].Start
 	return &write
+}
+
+// maxPrefixApplications bounds the search. The specification has no such limit, so it can hide no violation.
+const maxPrefixApplications = 3
+
+// countApplications returns how often the result of combineAttempts may take effect within its interval. Only a prefix revocation
+// may do so again, once for each call that begins before its first decision. Consecutive applications are equivalent to one.
+func countApplications(write *history.Event, attempts []*history.Event) int {
+	if write.Kind != history.RevokePrefix {
+		return 1
+	}
+	callCount := len(filterEvents(attempts, func(attempt *history.Event) bool { return attempt.Start <= getLatestEffect(write) }))
+	if write.Protocol == history.ClientProtocol {
+		callCount = maxPrefixApplications
+	}
+	return min(callCount, maxPrefixApplications)
 }
 
 func isDecided(event *history.Event) bool {

@@ -201,6 +201,9 @@ type Result struct {
 // UpgradeFault is the name of the restart of one zone in a rolling upgrade.
 const UpgradeFault = "upgrade"
 
+// ClientProtocol is the protocol of the Go client, which may make several calls for one event.
+const ClientProtocol = "client"
+
 // OAuthRevocation is the protocol of a revocation whose answer has no commit time.
 const OAuthRevocation = "/oauth2/revoke"
 

@@ -20,7 +20,7 @@ import (
 const (
 	protocolGRPC   = "grpc"
 	protocolBatch  = "grpc_batch"
-	protocolClient = "client"
+	protocolClient = history.ClientProtocol
 
 	// writeTimeout exceeds the time for which a write waits for the lease of a failed gateway.
 	writeTimeout = 1500 * time.Millisecond
