@@ -24,16 +24,25 @@ import (
 const copyContactTimeout = 5 * time.Second
 
 // acceptFlagNames replaces the fields of a request that a refusal names with their flags.
-var acceptFlagNames = strings.NewReplacer("set without_vault", "pass --without-vault", "set allow_missing_copies", "pass --allow-missing-copies")
+var acceptFlagNames = strings.NewReplacer(
+	"set without_vault", "pass --without-vault", "set allow_missing_copies", "pass --allow-missing-copies",
+	"set undated_prefixes", "pass --undated-prefixes",
+)
+
+var undatedPrefixActions = map[string]tessalyv1.UndatedPrefixAction{
+	"revoke": tessalyv1.UndatedPrefixAction_UNDATED_PREFIX_ACTION_REVOKE,
+	"skip":   tessalyv1.UndatedPrefixAction_UNDATED_PREFIX_ACTION_SKIP,
+}
 
 // acceptOptions are the flags of `recovery accept`.
 type acceptOptions struct {
 	missingSince                      time.Time
 	withoutVault, allowsMissingCopies bool
+	undatedPrefixes                   tessalyv1.UndatedPrefixAction
 }
 
 func newRecoveryAcceptCommand(app *application) *cobra.Command {
-	var sinceText string
+	var sinceText, undatedText string
 	var options acceptOptions
 	command := &cobra.Command{
 		Use:   "accept --missing-since TIME",
@@ -51,6 +60,9 @@ If the vault took no part in the recovery and both profiles are given, the comma
 			if options.missingSince, err = time.Parse(time.RFC3339Nano, sinceText); err != nil {
 				return newUsageError("--missing-since=%q, expected RFC 3339 with an offset, as 'tessaly recovery status' prints it", sinceText)
 			}
+			if options.undatedPrefixes = undatedPrefixActions[undatedText]; options.undatedPrefixes == 0 && undatedText != "" {
+				return newUsageError("--undated-prefixes=%q, expected revoke or skip", undatedText)
+			}
 			return app.callRecovery(func(recovery tessalyv1.RecoveryServiceClient) error {
 				return runRecoveryAccept(command.Context(), app, recovery, options)
 			})
@@ -58,6 +70,8 @@ If the vault took no part in the recovery and both profiles are given, the comma
 	}
 	command.Flags().StringVar(&sinceText, "missing-since", "", "accept the loss of any write after this `time`")
 	command.Flags().BoolVar(&options.withoutVault, "without-vault", false, "accept although the vault may have revocations that the cluster lacks")
+	command.Flags().StringVar(&undatedText, "undated-prefixes", "",
+		"`action` for prefix revocations without a commit time, if a refusal asks for it: revoke or skip")
 	registerMissingCopiesFlag(command, &options.allowsMissingCopies)
 	cobra.CheckErr(command.MarkFlagRequired("missing-since"))
 	return command
@@ -69,6 +83,7 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 		return err
 	}
 	request := &tessalyv1.AcceptLossRequest{Epochs: map[uint32]uint64{}, WithoutVault: options.withoutVault, AllowMissingCopies: options.allowsMissingCopies}
+	request.UndatedPrefixes = options.undatedPrefixes
 	opensEpoch := false
 	for _, shard := range shards {
 		if shard.State == tessalyv1.RecoveryState_RECOVERY_STATE_QUARANTINED {

@@ -21,6 +21,7 @@ import (
 	"github.com/tessaly/registry/internal/store/overlay"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 const (
@@ -258,6 +259,7 @@ func (l *leader) proposeSweepStep() {
 	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
 		isShortOfSpace, _, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
 		l.sweeper.IsShortOfCapacity = isShortOfSpace || now < time.Duration(l.replica.earlySweepEndTime.Load())
+		l.sweeper.IsClusterUpgraded = topology.IsUpgraded(l.options.Topology.Get())
 		outcome, hasMore, err := l.sweeper.Step(reader, environment, now)
 		if hasMore {
 			l.nextSweepTime = now

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 
 	"google.golang.org/grpc/codes"
@@ -12,7 +11,6 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
@@ -108,54 +106,20 @@ func (s *Store) ListLostTombstones(ctx context.Context, shard uint32, rows []*lo
 	return tombstones, err
 }
 
-// newEntryFinder reads the log of the shard's replica, and its saved entries, until ctx ends. It caches the entries of its
-// last read, so calls in sequence order read each entry once.
-func (s *Store) newEntryFinder(ctx context.Context, shard uint32) registry.EntryFinder {
-	source := s.getReplica(shard)
-	var cached [][]byte
-	var firstCachedSequence, firstLogSequence uint64
-	readEntries := func(sequence uint64) (_ [][]byte, err error) {
-		if firstLogSequence == 0 {
-			if firstLogSequence, err = source.findFirstSequence(); err != nil {
-				return nil, err
-			}
-		}
-		// Most such entries are truncated, which this shows without a search of the log.
-		if sequence < firstLogSequence {
-			return s.savedLog.readEntries(shard, sequence)
-		}
-		return (&logCursor{replica: source, sequence: sequence}).readNextOrSaved()
-	}
-	return func(sequence uint64) (*logentry.Entry, error) {
-		if err := ctx.Err(); err != nil || source == nil {
-			return nil, err
-		}
-		if sequence < firstCachedSequence || sequence-firstCachedSequence >= uint64(len(cached)) {
-			entries, err := readEntries(sequence)
-			if errors.Is(err, errTruncated) || errors.Is(err, multiraft.ErrStopped) {
-				return nil, nil
-			} else if len(entries) == 0 {
-				return nil, err
-			}
-			cached, firstCachedSequence = entries, sequence
-		}
-		return logentry.Decode(cached[sequence-firstCachedSequence])
-	}
-}
-
 // ScanCommittedSharedRevocations is registry.ScanSharedRevocations on the shard's leader.
 func (s *Store) ScanCommittedSharedRevocations(ctx context.Context, shard uint32, afterTime int64, visit func(*logentry.Row) error) error {
 	if err := s.waitForCommittedEntries(ctx, shard); err != nil {
 		return err
 	}
 	return s.readView(shard, func(view *statedb.View) error {
-		return registry.ScanSharedRevocations(view, s.newEntryFinder(ctx, shard), afterTime, visit)
+		return registry.ScanSharedRevocations(view, afterTime, visit)
 	})
 }
 
-// ScanSharedRevocations is registry.ScanSharedRevocations for every shard. An applied row has committed, so the replica need not be able to serve.
-func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visit func(*logentry.Row) error) error {
-	if afterTime == math.MaxInt64 {
+// ScanSharedRevocations answers request for every shard. An applied row has committed, so the replica need not be able to serve.
+func (s *Store) ScanSharedRevocations(ctx context.Context, request *nodepb.ReadSharedRevocationsRequest, visit func(*logentry.Row) error) error {
+	// The previous release probes for the method with this time.
+	if request.GetAfterTime() == math.MaxInt64 {
 		return nil
 	}
 	if err := s.openViews.Acquire(ctx, 1); err != nil {
@@ -165,7 +129,10 @@ func (s *Store) ScanSharedRevocations(ctx context.Context, afterTime int64, visi
 	for shard := range s.options.Topology.Get().GetShardCount() {
 		view, err := s.db.NewView(shard)
 		if err == nil {
-			err = registry.ScanSharedRevocations(view, s.newEntryFinder(ctx, shard), afterTime, visit)
+			err = registry.ScanSharedRevocations(view, request.GetAfterTime(), visit)
+			if err == nil && request.GetIncludesUndated() {
+				err = registry.ScanUndatedPrefixes(view, visit)
+			}
 			view.Close()
 		}
 		if err != nil {

@@ -104,12 +104,6 @@ func (m *Manager) forwardFromShard(ctx context.Context, source, target uint32, e
 	if err := m.options.Store.ScanCommittedSharedRevocations(callCtx, source, afterTime, rows.addRow); err != nil || len(rows) == 0 {
 		return err
 	}
-	// This read returns no row, but fails for a leader that would ignore them.
-	callCtx, cancel = context.WithTimeout(ctx, mergeCallTimeout)
-	defer cancel()
-	if err := m.readSharedRevocations(callCtx, m.findLeader(target, epoch), math.MaxInt64, rows); err != nil {
-		return err
-	}
 	for _, recovery := range recoveries {
 		after, through := registry.GetSharedLossInterval(recovery)
 		if err := m.sendSharedRevocations(ctx, target, epoch, after, through, rows); err != nil {

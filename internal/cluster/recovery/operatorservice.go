@@ -120,9 +120,9 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 	if err := stores.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
 		return nil, err
 	}
-	if err := m.mergeSharedRevocations(ctx, stores, request.Epochs); err != nil {
+	if err := m.mergeSharedRevocations(ctx, stores, request); err != nil {
 		reason := reasonUnavailable
-		if errors.Is(err, errEarlierRelease) {
+		if errors.Is(err, errUndatedPrefixes) {
 			reason = reasonPrecondition
 		}
 		return nil, apierror.New(reason, "merge the revocations of other shards: %v", err)

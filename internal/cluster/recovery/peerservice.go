@@ -123,7 +123,7 @@ func (s *peerService) ReadSharedRevocations(request *nodepb.ReadSharedRevocation
 	if options.Store == nil {
 		return apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
 	}
-	return options.Store.ScanSharedRevocations(stream.Context(), request.AfterTime, stream.Send)
+	return options.Store.ScanSharedRevocations(stream.Context(), request, stream.Send)
 }
 
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,16 +9,11 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
-
-// errEarlierRelease describes a store that withholds its shared revocations, and as a leader would ignore those that it is sent.
-var errEarlierRelease = errors.New("it has an earlier release, which cannot send or merge them; upgrade or stop it")
 
 // sharedRevocation is a row of registry.ScanSharedRevocations.
 type sharedRevocation struct {
@@ -27,21 +21,24 @@ type sharedRevocation struct {
 	commitTime int64
 }
 
-// sharedRevocations holds the latest row of each key.
+// sharedRevocations holds the latest row of each wildcard ID, and of each attempt to revoke a prefix.
 type sharedRevocations map[string]sharedRevocation
 
 func (s sharedRevocations) addRow(row *logentry.Row) error {
 	var value logentry.RevocationRow
 	err := value.UnmarshalVT(row.GetValue())
-	if err == nil && value.GetCommitTime() > s[string(row.GetKey())].commitTime {
-		s[string(row.GetKey())] = sharedRevocation{row, value.GetCommitTime()}
+	hashes := value.GetRequestHashes()
+	key := fmt.Sprintf("%q %x", row.GetKey(), hashes[max(len(hashes)-1, 0):])
+	if err == nil && value.GetCommitTime() > s[key].commitTime {
+		s[key] = sharedRevocation{row, value.GetCommitTime()}
 	}
 	return err
 }
 
-// mergeSharedRevocations sends each recovered shard the revocations of its missing interval that every shard holds, from the
-// replicas of stores. epochs is keyed by shard.
-func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, epochs map[uint32]uint64) error {
+// mergeSharedRevocations sends each shard of request the revocations of its missing interval that every shard holds, from the
+// replicas of stores.
+func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, request *tessalyv1.AcceptLossRequest) error {
+	epochs := request.GetEpochs()
 	shards, recoveries, afterTime := slices.Sorted(maps.Keys(epochs)), map[uint32]*logentry.RecoveryRow{}, int64(math.MaxInt64)
 	for _, shard := range shards {
 		recovery, err := m.mergeOnLeader(ctx, &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epochs[shard]})
@@ -51,47 +48,53 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 		after, _ := registry.GetSharedLossInterval(recovery)
 		recoveries[shard], afterTime = recovery, min(afterTime, after)
 	}
-	newest := sharedRevocations{}
+	dated, undated := sharedRevocations{}, newUndatedPrefixes(m.options.Topology.Get().GetShardCount(), epochs)
 	for _, answer := range stores {
 		// Another store answers to the name of one that is no member.
 		if _, isMember := m.options.Topology.NodeByStoreID(answer.Node.GetStoreId()); !isMember {
 			continue
 		}
-		if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, newest); err != nil {
+		addRow := func(row *logentry.Row) error {
+			if undated.tryAddRow(row) {
+				return nil
+			}
+			return dated.addRow(row)
+		}
+		if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, addRow); err != nil {
 			return fmt.Errorf("store %q: %w", answer.Node.GetName(), err)
 		}
+		undated.recordStore(answer)
 	}
 	for _, shard := range shards {
-		// A key has one row, so an interrupted repeat in the quarantine may have overwritten that of the interval.
-		after, _ := registry.GetSharedLossInterval(recoveries[shard])
-		if err := m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, newest); err != nil {
+		rows, err := undated.selectRevocations(recoveries[shard], request.GetUndatedPrefixes())
+		if err == nil {
+			maps.Copy(rows, dated)
+			after, _ := registry.GetSharedLossInterval(recoveries[shard])
+			err = m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, rows)
+		}
+		if err != nil {
 			return fmt.Errorf("shard=%d: %w", shard, err)
 		}
 	}
 	return nil
 }
 
-// readSharedRevocations adds a store's rows to newest.
-func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterTime int64, newest sharedRevocations) error {
+// readSharedRevocations passes a store's rows to addRow.
+func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterTime int64, addRow func(*logentry.Row) error) error {
 	client, err := m.dialPeer(name)
 	if err != nil {
 		return err
 	}
-	stream, err := client.ReadSharedRevocations(ctx, &nodepb.ReadSharedRevocationsRequest{AfterTime: afterTime})
-	if err != nil {
-		return err
-	}
-	for {
-		row, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
+	stream, err := client.ReadSharedRevocations(ctx, &nodepb.ReadSharedRevocationsRequest{AfterTime: afterTime, IncludesUndated: true})
+	for err == nil {
+		var row *logentry.Row
+		if row, err = stream.Recv(); err == nil {
+			err = addRow(row)
+		} else if errors.Is(err, io.EOF) {
 			return nil
-		} else if status.Code(err) == codes.Unimplemented {
-			return errEarlierRelease
-		}
-		if err := cmp.Or(err, newest.addRow(row)); err != nil {
-			return err
 		}
 	}
+	return err
 }
 
 // sendSharedRevocations sends the rows with commit times in (after, through] to the shard, whose current epoch is epoch.

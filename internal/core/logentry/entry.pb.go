@@ -633,9 +633,11 @@ type TokenRow struct {
 	// Set for admin tokens only. Zero is unlimited.
 	WriteBytesPerMinute uint64 `protobuf:"varint,7,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
 	// Another system generated the secret. created_sequence is then 1, so that every revocation covers the token.
-	Imported      bool `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Imported bool `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The lifetime that the issuance or rotation requested, or zero if that is unknown.
+	LifetimeSeconds uint32 `protobuf:"varint,9,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TokenRow) Reset() {
@@ -724,6 +726,13 @@ func (x *TokenRow) GetImported() bool {
 	return false
 }
 
+func (x *TokenRow) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
 // TokenMarkerRow records that an ID was issued, and to which account.
 type TokenMarkerRow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -800,9 +809,11 @@ type RevocationRow struct {
 	Reapplied bool `protobuf:"varint,5,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	// The XXH64 of the name of the principal that last revoked a wildcard ID.
 	RevokerHash uint64 `protobuf:"fixed64,11,opt,name=revoker_hash,json=revokerHash,proto3" json:"revoker_hash,omitempty"`
-	// The last element identifies the attempt that revoked a prefix, and is the same on every shard. Only the third release wrote
-	// further elements, and the earlier ones wrote none.
+	// Hashes of the latest attempts that revoked a prefix, oldest first. Each covers the principal, the request ID and the attempt's
+	// nonce, and is the same on every shard. Empty if the first or second release wrote the row.
 	RequestHashes []uint64 `protobuf:"fixed64,12,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
+	// The ID of the token that a rotation issued for this one.
+	ReplacementId []byte `protobuf:"bytes,20,opt,name=replacement_id,json=replacementId,proto3" json:"replacement_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +886,13 @@ func (x *RevocationRow) GetRevokerHash() uint64 {
 func (x *RevocationRow) GetRequestHashes() []uint64 {
 	if x != nil {
 		return x.RequestHashes
+	}
+	return nil
+}
+
+func (x *RevocationRow) GetReplacementId() []byte {
+	if x != nil {
+		return x.ReplacementId
 	}
 	return nil
 }
@@ -1390,6 +1408,7 @@ type RequestRow struct {
 	RefusedThrough int64 `protobuf:"fixed64,4,opt,name=refused_through,json=refusedThrough,proto3" json:"refused_through,omitempty"`
 	// As in the WriteRequest of the attempt that wrote the row.
 	UnresolvedSecrets []byte `protobuf:"bytes,5,opt,name=unresolved_secrets,json=unresolvedSecrets,proto3" json:"unresolved_secrets,omitempty"`
+	Principal         string `protobuf:"bytes,10,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1457,6 +1476,13 @@ func (x *RequestRow) GetUnresolvedSecrets() []byte {
 		return x.UnresolvedSecrets
 	}
 	return nil
+}
+
+func (x *RequestRow) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 // RequestResult is the result of one operation.
@@ -1914,7 +1940,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x12\x1f\n" +
 	"\vupdate_time\x18\a \x01(\x03R\n" +
-	"updateTime\"\xaf\x02\n" +
+	"updateTime\"\xda\x02\n" +
 	"\bTokenRow\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x02 \x03(\tR\taudiences\x124\n" +
@@ -1924,13 +1950,14 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x123\n" +
 	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
-	"\bimported\x18\b \x01(\bR\bimported\"\x95\x01\n" +
+	"\bimported\x18\b \x01(\bR\bimported\x12)\n" +
+	"\x10lifetime_seconds\x18\t \x01(\rR\x0flifetimeSeconds\"\x95\x01\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +
 	"accountUid\x12H\n" +
 	" unauthorized_revocation_sequence\x18\n" +
-	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\xdf\x01\n" +
+	" \x01(\x04R\x1eunauthorizedRevocationSequence\"\x86\x02\n" +
 	"\rRevocationRow\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10revoker_prefixes\x18\n" +
@@ -1939,7 +1966,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"commitTime\x12\x1c\n" +
 	"\treapplied\x18\x05 \x01(\bR\treapplied\x12!\n" +
 	"\frevoker_hash\x18\v \x01(\x06R\vrevokerHash\x12%\n" +
-	"\x0erequest_hashes\x18\f \x03(\x06R\rrequestHashes\"&\n" +
+	"\x0erequest_hashes\x18\f \x03(\x06R\rrequestHashes\x12%\n" +
+	"\x0ereplacement_id\x18\x14 \x01(\fR\rreplacementId\"&\n" +
 	"\fWatermarkRow\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\rR\x06expiry\"\xdc\x05\n" +
 	"\vRecoveryRow\x12\x14\n" +
@@ -1988,7 +2016,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\n" +
 	"holder_ids\x18\x01 \x03(\x06R\tholderIds\x12\x1f\n" +
 	"\vlease_bound\x18\x02 \x01(\x03R\n" +
-	"leaseBound\"\xe5\x01\n" +
+	"leaseBound\"\x83\x02\n" +
 	"\n" +
 	"RequestRow\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1f\n" +
@@ -1996,7 +2024,9 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"commitTime\x12<\n" +
 	"\aresults\x18\x03 \x03(\v2\".tessaly.logentry.v1.RequestResultR\aresults\x12'\n" +
 	"\x0frefused_through\x18\x04 \x01(\x10R\x0erefusedThrough\x12-\n" +
-	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\"\x83\x03\n" +
+	"\x12unresolved_secrets\x18\x05 \x01(\fR\x11unresolvedSecrets\x12\x1c\n" +
+	"\tprincipal\x18\n" +
+	" \x01(\tR\tprincipal\"\x83\x03\n" +
 	"\rRequestResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +

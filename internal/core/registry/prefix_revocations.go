@@ -2,10 +2,17 @@ package registry
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+const (
+	// maxRequestHashes bounds logentry.RevocationRow.RequestHashes. Concurrent attempts can commit in another order on each shard.
+	maxRequestHashes = 16
+	attemptHashSize  = 8
 )
 
 // revokePrefix evaluates this shard's part of one attempt.
@@ -20,11 +27,37 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 	e.revokedRanges = append(e.revokedRanges, PrefixRange(prefix))
 	row := &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime, RequestHashes: e.listRequestHashes(prefix)}
 	e.putRow(logentry.NameKey(logentry.KindPrefixRevocation, prefix), row)
+	if e.AttemptNonce != 0 {
+		hash := getAttemptHash(row.GetRequestHashes())
+		e.putRow(buildAttemptKey(prefix, hash), &logentry.RevocationRow{CommitTime: e.CommitTime, RequestHashes: []uint64{hash}})
+	}
 	e.addPrefixLength(prefix)
 	e.startIssuanceHold(prefix)
 	matchedNothing := !e.hasAccountUnder(prefix)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix, matchedNothing: matchedNothing}, nil
 }
+
+// listRequestHashes returns logentry.RevocationRow.request_hashes for this attempt.
+func (e *evaluator) listRequestHashes(prefix string) []uint64 {
+	digest := computeKeyDigest(e.access.principalName, e.requestID)
+	earlierHashes := e.getNameRevocation(logentry.KindPrefixRevocation, prefix).GetRequestHashes()
+	hashes := slices.Concat(earlierHashes, []uint64{binary.BigEndian.Uint64(digest[:]) ^ e.AttemptNonce})
+	return hashes[max(len(hashes)-maxRequestHashes, 0):]
+}
+
+// getAttemptHash returns the hash of the attempt that wrote a row, or zero.
+func getAttemptHash(requestHashes []uint64) uint64 {
+	if len(requestHashes) == 0 {
+		return 0
+	}
+	return requestHashes[len(requestHashes)-1]
+}
+
+func buildAttemptKey(prefix string, hash uint64) []byte {
+	return binary.BigEndian.AppendUint64(logentry.NameKey(logentry.KindPrefixAttempt, prefix), hash)
+}
+
+func parseAttemptPrefix(key []byte) string { return string(key[1 : len(key)-attemptHashSize]) }
 
 // addPrefixLength lists the length of a revoked prefix, without which no read finds its revocation.
 func (t *transaction) addPrefixLength(prefix string) {

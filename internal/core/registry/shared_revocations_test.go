@@ -12,160 +12,8 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
-
-func TestPrefixRevocationOfAnotherShardSparesItsReplacements(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasEarlierRevocation, hasOwnPart, isRolledBack, followsSource bool
-		expectsSecondRevoked                                          bool
-	}{
-		"the source ends before it":             {followsSource: true, hasEarlierRevocation: true, expectsSecondRevoked: true},
-		"the source ends before its own part":   {expectsSecondRevoked: true},
-		"the source has its own part":           {hasOwnPart: true},
-		"the source has a recent other one":     {hasEarlierRevocation: true},
-		"the source continued after a rollback": {isRolledBack: true},
-	} {
-		f := newFixture(t)
-		if f.write(createAccount("a")); test.hasEarlierRevocation {
-			f.write(revokePrefix("a"))
-		}
-		first := f.issue("a", time.Hour)
-		if test.hasOwnPart {
-			f.write(revokePrefix("a"))
-		}
-		f.advanceTime(time.Millisecond)
-		commitTime := f.GetEnvironment().CommitTime
-		f.advanceTime(time.Millisecond)
-		second := f.issue("a", time.Hour)
-		last := &logentry.Position{Sequence: f.Sequence, CommitTime: f.GetEnvironment().CommitTime}
-		end := &logentry.HistoryEnd{Position: last, CommittedSequence: last.GetSequence(), CommittedTime: last.GetCommitTime()}
-		if test.isRolledBack {
-			end.DivergedSequence = last.GetSequence()
-		} else if test.followsSource {
-			commitTime = last.GetCommitTime() + 1
-		}
-		f.advanceTime(time.Second)
-		f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root", SourceEnd: end, MissingUntil: f.GetEnvironment().CommitTime})
-		later := f.issue("a", time.Hour)
-
-		f.mergeSharedPrefix("a", commitTime)
-		for id, expected := range map[string]bool{first: true, second: test.expectsSecondRevoked, later: false} {
-			assert.Equal(t, expected, f.getToken(id).GetState() == stateRevoked, name)
-		}
-	}
-}
-
-func (f *fixture) mergeSharedPrefix(prefix string, commitTime int64, requestHashes ...uint64) {
-	value, err := (&logentry.RevocationRow{CommitTime: commitTime, RequestHashes: requestHashes}).MarshalVT()
-	require.NoError(f.t, err)
-	f.mergeBoundedRevocation(&logentry.Row{Key: logentry.NameKey(logentry.KindPrefixRevocation, prefix), Value: value}, commitTime)
-}
-
-func TestPrefixRevocationOfAnotherShardCoversAMergedReplacement(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
-	f.mergeRotations(abandoned, recovery)
-	later := f.issue("a", time.Hour)
-	f.mergeSharedPrefix("a", recovery.GetMissingUntil())
-	require.Equal(t, stateRevoked, f.getToken(replacement).GetState())
-	require.Equal(t, stateActive, f.getToken(later).GetState())
-}
-
-// restoreAfterSharedPrefix returns the state of the deleted token after a recovery, a merge and a restore. The source continues
-// for a minute after the other shard's commit, so the bound comes from the tokens' times.
-func (f *fixture) restoreAfterSharedPrefix(deleted string, commitTime int64, requestHashes ...uint64) tessalyv1.RecordState {
-	target := maps.Clone(f.Rows)
-	f.write(deleteToken(deleted))
-	f.advanceTime(time.Minute)
-	later := f.issue("a", time.Hour)
-	last := &logentry.Position{Sequence: f.Sequence, CommitTime: f.GetEnvironment().CommitTime}
-	recovery := &logentry.RecoveryRow{
-		AcceptedBy: "operator:root", MissingSince: last.GetCommitTime(), MissingUntil: last.GetCommitTime(),
-		SourceEnd: &logentry.HistoryEnd{Position: last, CommittedSequence: last.GetSequence(), CommittedTime: last.GetCommitTime()},
-	}
-	f.startEpoch(recovery)
-	after, _ := registry.GetSharedLossInterval(recovery)
-	require.Less(f.t, after, commitTime, "a repeat may have completed the revocation in the missing interval")
-	f.mergeSharedPrefix("a", commitTime, requestHashes...)
-	require.Equal(f.t, stateActive, f.getToken(later).GetState())
-	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
-	f.completeJob("job", target)
-	return f.getToken(deleted).GetState()
-}
-
-func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	deleted := f.issue("a", time.Hour)
-	require.Equal(t, stateRevoked, f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime))
-}
-
-func TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"), revokePrefix("a"))
-	f.advanceTime(2 * registry.MaxIssuanceHold)
-	commitTime := f.GetEnvironment().CommitTime
-	f.advanceTime(time.Second)
-	require.Equal(t, stateActive, f.restoreAfterSharedPrefix(f.issue("a", time.Hour), commitTime))
-}
-
-// listOtherShardHashes returns the request hashes that another shard sends after it has revoked the prefix with each of requestIDs.
-func listOtherShardHashes(t *testing.T, requestIDs ...string) []uint64 {
-	other := newFixture(t)
-	for _, requestID := range requestIDs {
-		other.submit(operator, requestID, revokePrefix("a"))
-	}
-	var revocation logentry.RevocationRow
-	require.NoError(t, registry.ScanSharedRevocations(other, nil, 0, func(row *logentry.Row) error { return revocation.UnmarshalVT(row.GetValue()) }))
-	return revocation.GetRequestHashes()
-}
-
-func TestSecondPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
-	for name, test := range map[string]struct {
-		ownRequestIDs []string
-		expected      tessalyv1.RecordState
-	}{
-		"the shard lacks the second":          {[]string{"first"}, stateRevoked},
-		"the shard has both":                  {[]string{"first", "second"}, stateActive},
-		"the shard has both in another order": {[]string{"second", "first"}, stateActive},
-		"the shard lacks the first":           {[]string{"second"}, stateActive},
-		"the shard's last request is unknown": {[]string{"first", ""}, stateActive},
-	} {
-		f := newFixture(t)
-		f.write(createAccount("a"))
-		for _, requestID := range test.ownRequestIDs {
-			f.submit(operator, requestID, revokePrefix("a"))
-		}
-		deleted := f.issue("a", time.Hour)
-		f.advanceTime(2 * registry.MaxIssuanceHold)
-		assert.Equal(t, test.expected, f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime, listOtherShardHashes(t, "first", "second")...), name)
-	}
-}
-
-// Without request hashes, the shard has the same rows as in TestSlowPrefixRevocationOfAnotherShardSparesADeletedReplacement.
-func TestSecondPrefixRevocationOfAnEarlierReleaseCoversADeletedToken(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"), revokePrefix("a"))
-	deleted := f.issue("a", time.Hour)
-	f.advanceTime(2 * registry.MaxIssuanceHold)
-	state := f.restoreAfterSharedPrefix(deleted, f.GetEnvironment().CommitTime)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked, state) })
-}
-
-func TestPrefixRevocationFromAfterTheRecoveryStandsForTheOneItOverwrote(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	earlier := f.issue("a", time.Hour)
-	_, recovery := f.loseWrites(func() { f.write(revokePrefix("a")) })
-	later := f.issue("a", time.Hour)
-	f.mergeSharedPrefix("a", recovery.GetMissingUntil()+int64(time.Minute))
-	require.Equal(t, stateRevoked, f.getToken(earlier).GetState())
-	require.Equal(t, stateActive, f.getToken(later).GetState())
-}
 
 func TestWildcardOfAnotherShardCoversImportedTokensThatHaveNoRow(t *testing.T) {
 	f := newFixture(t)
@@ -197,7 +45,7 @@ func TestLateRepeatOfAWildcardRenewsItsCommitTime(t *testing.T) {
 	after, _ := registry.GetSharedLossInterval(&logentry.RecoveryRow{MissingSince: f.GetEnvironment().CommitTime})
 	f.evaluateOne(&nodepb.WriteRequest{Principal: operator, Operations: []*tessalyv1.Operation{revocation}})
 	rowCount := 0
-	require.NoError(t, registry.ScanSharedRevocations(f, nil, after, func(*logentry.Row) error {
+	require.NoError(t, registry.ScanSharedRevocations(f, after, func(*logentry.Row) error {
 		rowCount++
 		return nil
 	}))

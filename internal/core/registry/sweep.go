@@ -29,6 +29,8 @@ type Sweeper struct {
 	// IsShortOfCapacity removes the tokens and documents of deleted accounts at once, unless a restore is open. A later
 	// restore takes them from the vault.
 	IsShortOfCapacity bool
+	// IsClusterUpgraded is set if every node has reached logentry.FormatLevel.
+	IsClusterUpgraded bool
 
 	isStarted bool
 	// accountedThrough is the monotonic time up to which elapsed time has advanced the watermark.
@@ -67,6 +69,9 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	hasCursorMoved := len(step.mutations) > 0
 	s.advanceWatermark(step, monotonicTime)
 	step.removeLostRequestsRows()
+	if s.IsClusterUpgraded {
+		step.putUpgradeMarker()
+	}
 	if step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, step.expireRequestBuckets()) || hasCursorMoved {
 		step.putRow(cursorKey, step.cursor)
 	}
