@@ -80,6 +80,8 @@ func extendFlag(flag *pflag.Flag) {
 		}
 	case integerTypePattern.MatchString(flag.Value.Type()):
 		flag.Value = &decimalValue{flag.Value}
+	case flag.Value.Type() == "uintSlice" && flag.DefValue == "[]":
+		flag.DefValue = "" // The help omits this default.
 	case isList && (flag.Name == "scope" || flag.Name == "audience"):
 		flag.Value, flag.DefValue = &labelListValue{list}, ""
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -33,7 +34,7 @@ func TestAccountImportRefusesInputWithoutAccounts(t *testing.T) {
 
 func TestHelpShowsOneDefaultPerFlag(t *testing.T) {
 	for commands := []*cobra.Command{newRootCommand(new(application))}; len(commands) > 0; {
-		require.NotRegexp(t, `\(default.*\(default`, commands[0].LocalFlags().FlagUsages(), commands[0].CommandPath())
+		assert.NotRegexp(t, `\(default(.*\(default| \))`, commands[0].LocalFlags().FlagUsages(), commands[0].CommandPath())
 		commands = append(commands[1:], commands[0].Commands()...)
 	}
 }
