@@ -9,14 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -129,16 +127,18 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 	}
 }
 
-// Without a witness, the stores see exactly what they saw before the revocation.
-func TestRolledBackStoresRefuseBeforeAWitnessReachesThem(t *testing.T) {
+// Without a witness, the stores see a restart during an outage of the vault, after which they must serve.
+func TestRolledBackStoresServeOnlyUntilTheVaultReturns(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
-	subject := c.createAccountWithToken(ledgerAccount)
+	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
 	rollBack := c.saveStores()
 	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
 	rollBack()
-	isValid := c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 30*time.Second)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+	require.True(t, c.pollForCheckResult("a1", other.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.requireNeverValid("a1", subject.Token)
 }
 
 func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
@@ -230,8 +230,7 @@ func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
 	}
 	revocation := c.commitWrite(client.RevokeAccountTokens{Account: ledgerAccount})
 	c.waitForArchive(revocation.CommitTime)
-	rollBack()
-	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.rollBackWithoutVault(rollBack)
 	c.watchNeverValid(subject.Token)
 	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()

@@ -29,6 +29,15 @@ func (c *testCluster) backUpDisks() (restoreDisks func()) {
 	}
 }
 
+// rollBackWithoutVault lets the hold of the cold start end before the vault reports the fork, so the stores take writes.
+func (c *restoreCluster) rollBackWithoutVault(rollBack func()) {
+	require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
+	rollBack()
+	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+}
+
 func TestRecoveryMergesARevocationThatARollbackLost(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	revoked := c.createAccountWithToken(versionedAccount)
@@ -37,8 +46,7 @@ func TestRecoveryMergesARevocationThatARollbackLost(t *testing.T) {
 		c.writeVersion("lost")
 	}
 	c.waitForCompleteHistory(c.commitWrite(client.RevokeAccountTokens{Account: versionedAccount}).CommitTime)
-	restoreDisks()
-	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+	c.rollBackWithoutVault(restoreDisks)
 	c.watchNeverValid(revoked.Token)
 	// Its sequence is below that of the lost revocation.
 	later := c.commitWrite(client.IssueToken{Account: versionedAccount})

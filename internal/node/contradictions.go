@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"slices"
+
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // isTopologyRecent is peers.Monitor.IsTopologyRecent, except that a store which has just started, and does not reach every
@@ -21,7 +23,16 @@ func (n *node) reachesEveryStore() bool {
 	return true
 }
 
-// listHistoryProblems names the shards whose history a witness contradicts, and the abandoned replicas that are not merged.
+// getPeerReport is store.Options.GetPeerReport.
+func (n *node) getPeerReport(storeID uint64) *nodepb.ProbeResponse {
+	peer, _ := n.topology.NodeByStoreID(storeID)
+	if report := n.monitor.Peers()[peer.GetName()].Report; report.GetNode().GetStoreId() == storeID {
+		return report
+	}
+	return nil
+}
+
+// listHistoryProblems names the shards that are held or contradicted, and the abandoned replicas that are not merged.
 func (n *node) listHistoryProblems() (problems []string) {
 	var shards []uint32
 	var witnesses []string
@@ -33,6 +44,12 @@ func (n *node) listHistoryProblems() (problems []string) {
 	if slices.Sort(witnesses); len(shards) > 0 {
 		problems = append(problems, fmt.Sprintf("shards %v: checks are refused, because %v know of committed writes that the stores lack; see 'Contradicted history' in the runbook",
 			slices.Compact(shards), slices.Compact(witnesses)))
+	}
+	if n.store != nil {
+		if held := slices.DeleteFunc(n.store.ListOverdueHolds(), n.topology.IsContradicted); len(held) > 0 {
+			problems = append(problems, fmt.Sprintf(
+				"shards %v: checks wait until the replicas are known to have every archived write; see 'Cold start' in the runbook", held))
+		}
 	}
 	if err := n.recovery.CheckMerged(); err != nil {
 		problems = append(problems, fmt.Sprintf("a shard may lack the revocations of an abandoned replica: %v", err))

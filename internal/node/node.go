@@ -220,6 +220,7 @@ func (n *node) createPlacement() {
 	if n.store != nil {
 		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
 		options.DescribeBacklogs, options.DescribeSpace = n.store.DescribeBacklogs, n.store.DescribeSpace
+		options.DescribeComparedShards = n.store.DescribeComparedShards
 		options.IsLowOnSpace, options.IsOutOfSpace = n.isLowOnSpace, n.isOutOfSpace
 	}
 	n.placement = placement.NewManager(options)

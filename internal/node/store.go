@@ -80,6 +80,7 @@ func (n *node) buildStoreOptions() store.Options {
 			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
 		},
 		IsTopologyRecent:   n.isTopologyRecent,
+		GetPeerReport:      n.getPeerReport,
 		Limits:             registry.Limits{MaxTokenLifetime: n.config.Store.MaxTokenLifetime.Duration, WatermarkLag: n.config.Testing.WatermarkLag.Duration},
 		Lease:              n.config.BuildLeaderConfig(),
 		BacklogBudgetBytes: int64(n.config.Vault.BacklogBudget),

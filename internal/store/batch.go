@@ -68,8 +68,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{}, status.Errorf(codes.Unavailable, "the write has arrival_time=%d, over %s ahead of the clocks", request.GetArrivalTime(), registry.MaxWriteDelay)
 				}
 				// The token's revocation may be among the writes that the shard lacks.
-				if s.options.Topology.IsContradicted(request.GetShard()) && slices.ContainsFunc(part.GetOperations(), func(operation *tessalyv1.Operation) bool { return operation.GetRotateToken() != nil }) {
-					return registry.Outcome{}, buildContradictedError(request.GetShard())
+				if slices.ContainsFunc(part.GetOperations(), func(operation *tessalyv1.Operation) bool { return operation.GetRotateToken() != nil }) {
+					if err := s.checkHistoryComplete(request.GetShard()); err != nil {
+						return registry.Outcome{}, err
+					}
 				}
 				// A recovery may have lost another attempt that was answered, and the writes that followed it.
 				if version, epoch := request.GetArrivalTopologyVersion(), s.options.Topology.GetShardEpoch(request.GetShard()); version != 0 && version < epoch {

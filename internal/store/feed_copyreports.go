@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,10 +36,14 @@ type copyReport struct {
 	name        string
 	contactTime time.Duration
 	heads       map[uint32]*logentry.Position
+	// isInOtherEpoch is keyed like heads.
+	isInOtherEpoch map[uint32]bool
+	// copyCount is zero if the copy has not said how many there are.
+	copyCount int
 }
 
-// recordContact notes a call from a copy, with the heads that it reports by shard.
-func (c *copyReports) recordContact(name string, now time.Duration, heads map[uint32]*logentry.Position) {
+// recordContact notes a call from a copy, with its acknowledgement, which may be nil.
+func (c *copyReports) recordContact(name string, now time.Duration, request *nodepb.AcknowledgeArchiveRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.reports, func(report *copyReport) bool { return report.name == name })
@@ -45,13 +51,32 @@ func (c *copyReports) recordContact(name string, now time.Duration, heads map[ui
 		if index = len(c.reports); index >= maxArchiveCopies {
 			return
 		}
-		c.reports = append(c.reports, &copyReport{name: name, heads: map[uint32]*logentry.Position{}})
+		c.reports = append(c.reports, &copyReport{name: name, heads: map[uint32]*logentry.Position{}, isInOtherEpoch: map[uint32]bool{}})
 	}
-	c.reports[index].contactTime = now
-	for shard, head := range heads {
+	report := c.reports[index]
+	report.contactTime, report.copyCount = now, cmp.Or(int(request.GetCopyCount()), report.copyCount)
+	for shard, head := range request.GetHeads() {
 		// The decoded hash aliases the request.
-		c.reports[index].heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
+		report.heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
+		report.isInOtherEpoch[shard] = slices.Contains(request.GetOtherEpochShards(), shard)
 	}
+}
+
+// listHeads returns the head of each copy that has reported the shard to this process, or nil for one in another epoch.
+// isEveryCopy is false unless each of them confirms that no copy is left out.
+func (c *copyReports) listHeads(shard uint32) (heads []*logentry.Position, isEveryCopy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	expectedCount := 1
+	for _, report := range c.reports {
+		if head, isReported := report.heads[shard]; isReported {
+			if report.isInOtherEpoch[shard] {
+				head = nil
+			}
+			heads, expectedCount = append(heads, head), max(expectedCount, cmp.Or(report.copyCount, math.MaxInt))
+		}
+	}
+	return heads, len(heads) >= expectedCount
 }
 
 // HasAwaitedVault is true for good once a vault node has compared its history with this store's, isUnneeded has held, or

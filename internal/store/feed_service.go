@@ -95,7 +95,7 @@ func (s *feedService) AcknowledgeArchive(ctx context.Context, request *nodepb.Ac
 	}
 	identity, _ := s.store.options.IdentifyCaller(ctx) // identifyCopy has checked it.
 	s.store.recordContradictions("vault:"+identity.Name, request)
-	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request.GetHeads())
+	s.store.copyReports.recordContact(copyName, s.store.options.Clock.Monotonic(), request)
 	s.store.vaultNodes.recordReport(s.store.options.Clock.Monotonic(), identity, request)
 	return &nodepb.AcknowledgeArchiveResponse{}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/topology"
@@ -47,6 +48,8 @@ type Options struct {
 
 	// IsTopologyRecent is peers.Monitor.IsTopologyRecent. While it is false, no leader grants or accepts a write.
 	IsTopologyRecent func() bool
+	// GetPeerReport returns the response to the last probe of a store, or nil if that probe failed.
+	GetPeerReport func(storeID uint64) *nodepb.ProbeResponse
 
 	Limits registry.Limits
 	// Lease configures the leases that the store grants. The zero value grants none.
@@ -101,6 +104,9 @@ func (o *Options) normalize() error {
 	}
 	if o.MajorityTime == nil {
 		o.MajorityTime = clock.NewMajority(o.Clock)
+	}
+	if o.GetPeerReport == nil {
+		o.GetPeerReport = func(uint64) *nodepb.ProbeResponse { return nil }
 	}
 	if o.IsTopologyRecent == nil {
 		o.IsTopologyRecent = func() bool { return true }

@@ -50,13 +50,9 @@ func convertReadError(err error) error {
 	return status.Error(codes.Unavailable, err.Error())
 }
 
-func buildContradictedError(shard uint32) error {
-	return status.Errorf(codes.Unavailable, "shard=%d lacks committed writes; see 'tessaly cluster status'", shard)
-}
-
 func (s *Store) readRecords(ctx context.Context, request *nodepb.ReadRequest) (response *nodepb.ReadResponse, err error) {
-	if s.options.Topology.IsContradicted(request.GetShard()) {
-		return nil, buildContradictedError(request.GetShard())
+	if err := s.checkHistoryComplete(request.GetShard()); err != nil {
+		return nil, err
 	}
 	if err := s.waitForSequence(ctx, request.GetShard(), request.GetMinimumSequence()); err != nil {
 		return nil, err

@@ -139,6 +139,7 @@ func Open(options Options) (*Store, error) {
 		Multiplexer:       options.Raft.Multiplexer,
 		ConfirmLeadership: s.confirmLeadership,
 		ReadLog:           s.readLog,
+		IsHeld:            s.isHeld,
 
 		GetKnownIncarnations: s.host.GetKnownIncarnations,
 	})
@@ -190,6 +191,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas[shard] = opened
+	opened.startHold()
 	return opened, nil
 }
 
@@ -348,7 +350,7 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 
 // readLog is follow.Options.ReadLog.
 func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) {
-	if found := s.getReplica(shard); found != nil {
+	if found := s.getReplica(shard); found != nil && !found.isHeld.Load() {
 		if log, isComplete := found.raft.ReadUnappliedLog(); isComplete && s.isTermCurrent(shard, log.AppliedTerm) {
 			return log, found.logTail
 		}

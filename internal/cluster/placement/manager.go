@@ -44,6 +44,8 @@ type Options struct {
 	DescribeShards func() map[uint32]ShardState
 	// DescribeBacklogs returns ProbeResponse.Backlogs.
 	DescribeBacklogs func() map[uint32]*nodepb.ArchiveBacklog
+	// DescribeComparedShards returns ProbeResponse.ComparedShards.
+	DescribeComparedShards func() *nodepb.ComparedShards
 	// DescribeSpace returns ProbeResponse.Space.
 	DescribeSpace func() *nodepb.StoreSpace
 

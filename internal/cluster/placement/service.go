@@ -46,6 +46,9 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 			response.UnsettledGroups = append(response.UnsettledGroups, uint32(group))
 		}
 	}
+	if options.Host != nil {
+		response.ComparedShards = options.DescribeComparedShards()
+	}
 	if request.DescribeSpace && options.Host != nil {
 		response.Space = options.DescribeSpace()
 	}

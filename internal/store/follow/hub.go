@@ -30,6 +30,8 @@ type Options struct {
 	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
 	// ReadLog returns a reading of the shard's Raft log and its LogTail, or nil if the store cannot vouch for that log.
 	ReadLog func(shard uint32) (multiraft.UnappliedLog, *LogTail)
+	// IsHeld reports whether the shard's leader must send no grant (rule 18).
+	IsHeld func(shard uint32) bool
 	// GetKnownIncarnations is the method of multiraft.Host.
 	GetKnownIncarnations func() *multiraft.KnownIncarnations
 }

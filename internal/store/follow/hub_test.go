@@ -72,7 +72,7 @@ func newHub() *Hub {
 	ownClock := new(clock.Clock)
 	majority, origin := clock.NewMajority(ownClock), ownClock.ReadOrigin()
 	majority.SetOrigin(clock.Interval{Earliest: origin, Latest: origin})
-	return NewHub(Options{Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler)})
+	return NewHub(Options{Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler), IsHeld: func(uint32) bool { return false }})
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {

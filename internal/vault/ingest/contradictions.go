@@ -54,6 +54,7 @@ func (k *knownEpochs) observeEpoch(epoch uint64, now time.Time) {
 
 // addEvidence completes request with this node's evidence that the described store's histories lack committed writes.
 func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, description *nodepb.DescribeFeedResponse) *nodepb.AcknowledgeArchiveRequest {
+	request.CopyCount = g.countCopies()
 	followers := g.listFollowers()
 	for shard := range request.GetHeads() {
 		if int(shard) >= len(description.GetShardEpochs()) {
@@ -67,6 +68,10 @@ func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, descri
 		isCompared := false
 		if index := slices.IndexFunc(followers, func(f *follower) bool { return f.shard.GetNumber() == shard }); index >= 0 {
 			found, isCompared = followers[index].findContradiction(description.GetShardEpochs()[shard], replica)
+			if archived, _ := followers[index].epochs.getEpochs(); archived.Describes(followers[index].shard.GetState()) &&
+				archived.Epoch != description.GetShardEpochs()[shard] {
+				request.OtherEpochShards = append(request.OtherEpochShards, shard)
+			}
 		}
 		if found != nil {
 			request.Contradictions = append(request.Contradictions, found)
@@ -75,6 +80,11 @@ func (g *Ingester) addEvidence(request *nodepb.AcknowledgeArchiveRequest, descri
 		}
 	}
 	return request
+}
+
+// countCopies relies on each copy having one owner of shard 0.
+func (g *Ingester) countCopies() uint32 {
+	return 1 + uint32(len(slices.DeleteFunc(slices.Clone(g.options.Peers), func(peer Peer) bool { return !peer.OwnsShard(0) })))
 }
 
 // findContradiction judges a store that has the shard in epoch. replica may be nil. isCompared is false if an earlier process
