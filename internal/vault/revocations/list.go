@@ -319,18 +319,18 @@ func (l *revocationLister) listCovering(name string, createdSequence uint64) (co
 	return covering
 }
 
-// selectRevocation returns the first of the listed revocations, or nil, and whether there is any other.
-func (l *revocationLister) selectRevocation(revocations []*history.Version) (first *history.Version, hasOther bool) {
+// selectRevocation returns the first of the listed revocations, or nil, and the unlisted ones.
+func (l *revocationLister) selectRevocation(revocations []*history.Version) (first *history.Version, others []*history.Version) {
 	for _, revocation := range revocations {
 		switch {
 		case revocation.Deleted:
 		case !l.isSuspect(revocation):
-			hasOther = true
+			others = append(others, revocation)
 		case first == nil || revocation.Sequence < first.Sequence:
 			first = revocation
 		}
 	}
-	return first, hasOther
+	return first, others
 }
 
 // addAccount lists the account that the name had at its last listed revocation, if any.
@@ -355,10 +355,15 @@ func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 	if account.isStored {
 		record.Revision = fields.lastRow.GetRevision()
 	}
-	if slices.ContainsFunc(revocations, func(other revocationVersion) bool {
-		return !l.isSuspect(other.Version) && row.GetCreatedSequence() <= other.coveredSequence
-	}) {
-		record.SkipReason = skipRevokedByOthers
+	var others []*history.Version
+	for _, other := range revocations {
+		if !l.isSuspect(other.Version) && row.GetCreatedSequence() <= other.coveredSequence {
+			others = append(others, other.Version)
+		}
+	}
+	labelOtherRevocations(record, others)
+	if err := l.labelLostCreation(ctx, record, logentry.NameKey(logentry.KindAccount, name), account.lastSequence); err != nil {
+		return err
 	}
 	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), timestamppb.New(time.Unix(0, row.GetCreateTime()))
 	return l.addRecord(ctx, record, revocation, fields.document)
@@ -419,7 +424,7 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	if err != nil {
 		return err
 	}
-	revocation, hasOther := l.selectRevocation(slices.Concat(covering, byID, byWildcard))
+	revocation, others := l.selectRevocation(slices.Concat(covering, byID, byWildcard))
 	if revocation == nil {
 		return nil
 	}
@@ -436,17 +441,17 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 		record.Revision = row.GetRevision()
 	}
 	accountSkipReason, err := l.findAccountSkipReason(ctx, key)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !key.TokenID.Expiry().Time().After(time.Unix(0, revocation.CommitTime)):
-		record.SkipReason = skipExpired
-	case hasOther:
-		record.SkipReason = skipRevokedByOthers
-	case trusted.skipReason == trusted.reviewReason:
+	}
+	if record.SkipReason = trusted.skipReason; trusted.skipReason == trusted.reviewReason {
 		record.SkipReason = cmp.Or(accountSkipReason, trusted.reviewReason)
-	default:
-		record.SkipReason = trusted.skipReason
+	}
+	if labelOtherRevocations(record, others); !key.TokenID.Expiry().Time().After(time.Unix(0, revocation.CommitTime)) {
+		record.SkipReason = skipExpired
+	}
+	if err := l.labelLostCreation(ctx, record, newest.Key, newest.Sequence); err != nil {
+		return err
 	}
 	return l.addRecord(ctx, record, revocation, trusted.document)
 }

@@ -812,7 +812,7 @@ type RevokedRecord struct {
 	// Why the record should not be reissued, or empty: "expired" or "never_issued" at revoke_time, "deleted" by another write,
 	// "created_in_interval" if the principal itself created it or its account there, "revoked_by_others" if a revocation
 	// that is not among those listed covers it too, "unknown_writer" if a gap may hide the principal's write of it or its account,
-	// or "lost_write" if a recovery has lost another principal's write of either.
+	// or "lost_write" if a recovery has lost another principal's creation or update of either, or has rewritten its revocation.
 	SkipReason string `protobuf:"bytes,13,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
 	// The revision of the live record as of archived_through, or zero if it is absent there.
 	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
