@@ -31,15 +31,15 @@ func mayBeMerged(write, fault *history.Event) bool {
 func (x *index) addMergedRevocations(account *partition) (extended []*history.Event) {
 	for _, write := range account.writes {
 		extended = append(extended, write)
+		if x.mayBeDivided(write) {
+			extended = append(extended, buildMergedRevocation(account, write, write.Request.TokenID))
+		}
 		faultIndex := slices.IndexFunc(x.lossFaults, func(fault *history.Event) bool { return mayBeMerged(write, fault) })
 		if faultIndex < 0 {
 			continue
 		}
 		for _, tokenID := range listMergedTokens(account, write, x.lossFaults[faultIndex]) {
-			revocation := *write
-			revocation.Kind = history.RevokeToken
-			revocation.Request = history.Request{ID: write.Request.ID + "-merged-" + tokenID, Account: account.name, TokenID: tokenID}
-			extended = append(extended, &revocation)
+			extended = append(extended, buildMergedRevocation(account, write, tokenID))
 		}
 	}
 	return extended
@@ -49,9 +49,7 @@ func (x *index) addMergedRevocations(account *partition) (extended []*history.Ev
 // were issued between the recovery and its merge, which no single point in an order explains. So it stands for each token from before the
 // fault's end that a read after the command is the first to show as revoked.
 func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs []string) {
-	if write.Kind == history.RotateToken && mayPreventRotation(account, write) {
-		return []string{write.Request.TokenID}
-	} else if !write.Kind.IsRevocation() || write.Request.TokenID != "" {
+	if !write.Kind.IsRevocation() || write.Request.TokenID != "" {
 		return nil
 	}
 	issues := findIssues(account)
@@ -63,13 +61,27 @@ func listMergedTokens(account *partition, write, fault *history.Event) (tokenIDs
 	return slices.Sorted(slices.Values(tokenIDs))
 }
 
-// mayPreventRotation reports whether a later write may have deleted a rotation's token, so that only its revocation is merged.
-func mayPreventRotation(account *partition, rotation *history.Event) bool {
-	issue := &history.Event{Start: rotation.Start, Request: history.Request{NewTokenID: rotation.Request.TokenID}}
-	evidence := findRevocations(account, acceptEvent)[rotation.Request.TokenID]
-	return slices.ContainsFunc(slices.Concat(account.writes, account.restores), func(change *history.Event) bool {
-		return change.Kind != history.RotateToken && change.Kind != history.UpdateAccount && !change.Kind.IsRevocation() && canInvalidate(change, issue) && (evidence == nil || change.Start <= evidence.End)
+// mayBeDivided reports whether a recovery may have merged the revocation of a rotation's attempt, without its replacement.
+func (x *index) mayBeDivided(write *history.Event) bool {
+	if write.Kind != history.RotateToken || write.Outcome == history.Rejected {
+		return false
+	}
+	return slices.ContainsFunc(x.lossFaults, func(fault *history.Event) bool {
+		return fault.Start <= getLatestEffect(write) && write.Start <= fault.End &&
+			slices.ContainsFunc(x.byKind[history.RotateToken], func(attempt *history.Event) bool {
+				return attempt.Request.ID == write.Request.ID && attempt.Start <= getLatestEffect(write) && mayBeMerged(attempt, fault)
+			})
 	})
+}
+
+// buildMergedRevocation returns the revocation of one token by a merged write. That of a rotation names the replacement.
+func buildMergedRevocation(account *partition, write *history.Event, tokenID string) *history.Event {
+	revocation := *write
+	revocation.Kind, revocation.Outcome, revocation.Result = history.RevokeToken, history.Unknown, history.Result{}
+	revocation.Request = history.Request{
+		ID: write.Request.ID + "-merged-" + tokenID, Account: account.name, TokenID: tokenID, NewTokenID: write.Request.NewTokenID,
+	}
+	return &revocation
 }
 
 // isRecovering reports whether an event overlaps the time from a command that may lose writes to the end of its fault.

@@ -44,12 +44,20 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addStatus(170, history.VaultShard{ArchivedThrough: convertMilliseconds(archivedThrough)}).Vault.ArchivedThrough = convertMilliseconds(archivedThrough)
 		}
 	}
+	rotation := history.Request{ID: "rotation", TokenID: "t", NewTokenID: "u"}
 	revokeWithoutReplacement := func(rotationStart int) func(*script) {
 		return func(s *script) {
 			s.addFault(50, 300, history.Fault{Loss: &history.Interval{Start: endOfTime, End: convertMilliseconds(200)}})
-			s.addUnknown(rotationStart, rotationStart+1, history.RotateToken, history.Request{TokenID: "t", NewTokenID: "u"})
+			s.addUnknown(rotationStart, rotationStart+1, history.RotateToken, rotation)
 			s.addCheck(400, 401, history.StateRevoked)
 			s.addCheck(410, 411, history.StateAbsent).Request.TokenID = "u"
+		}
+	}
+	repeatRotation := func(rotationStart int, outcome history.Outcome, replacementState history.State) func(*script) {
+		return func(s *script) {
+			revokeWithoutReplacement(rotationStart)(s)
+			s.add(420, 421, history.RotateToken, rotation).Outcome = outcome
+			s.addCheck(430, 431, replacementState).Request.TokenID = "u"
 		}
 	}
 	mergeNameRevocation := func(laterState history.State) func(*script) {
@@ -106,10 +114,18 @@ func TestCommandsThatMayLoseWrites(t *testing.T) {
 			s.addLoss()
 			s.addCheck(400, 401, history.StateAbsent)
 		}, []string{FalseInvalid, Linearizability}},
-		"merges only the revocation of an unanswered rotation": {revokeWithoutReplacement(60), []string{Linearizability}},
-		"does so after the account's disable": {func(s *script) {
+		"merges only the revocation of an unanswered rotation": {build: revokeWithoutReplacement(60)},
+		"completes it for its repeat":                          {build: repeatRotation(60, history.OK, history.StateActive)},
+		"acknowledges its repeat without a replacement":        {repeatRotation(60, history.OK, history.StateAbsent), []string{FalseInvalid, Linearizability}},
+		"rejects its repeat":                                   {repeatRotation(60, history.Rejected, history.StateAbsent), []string{Linearizability}},
+		"completes a rotation outside a recovery":              {repeatRotation(310, history.OK, history.StateActive), []string{Linearizability}},
+		"completes it after another revocation": {func(s *script) {
+			repeatRotation(60, history.OK, history.StateActive)(s)
+			s.add(415, 416, history.RevokeToken, tokenRequest)
+		}, []string{Linearizability}},
+		"completes it with another replacement": {func(s *script) {
 			revokeWithoutReplacement(60)(s)
-			s.add(310, 311, history.UpdateAccount, history.Request{Disable: true})
+			s.add(420, 421, history.RotateToken, history.Request{TokenID: "t", NewTokenID: "v"})
 		}, []string{Linearizability}},
 		"loses a revocation until its store returns": {build: returnAndCheck(340)},
 		"loses a revocation of a returned store":     {returnAndCheck(400), []string{Revocation}},

@@ -30,6 +30,8 @@ type token struct {
 	scope, audience string
 	// isRevoked is set by a revocation of the ID, and isCovered by one of the account, name or prefix.
 	isRevoked, isCovered bool
+	// lostReplacementID is set while the only revocation of the ID is the merged one of a rotation to that token.
+	lostReplacementID string
 }
 
 // State is immutable. Its zero value is a name that was never used.
@@ -99,7 +101,7 @@ func (s State) evaluate(kind history.Kind, request history.Request) (canCommit, 
 	case history.IssueToken:
 		canCommit = accountState == history.StateActive && s.isUnused(request.NewTokenID) && isSubset(request.Scope, s.account.scope)
 	case history.RotateToken:
-		canCommit = tokenState == history.StateActive && s.isUnused(request.NewTokenID)
+		canCommit = s.omitLostRotation(request).GetTokenState(request.TokenID) == history.StateActive && s.isUnused(request.NewTokenID)
 		canReject = !isSubset(s.getToken(request.TokenID).scope, s.account.scope)
 	case history.UpdateToken, history.DeleteToken:
 		canCommit = s.getToken(request.TokenID).exists
@@ -110,6 +112,15 @@ func (s State) evaluate(kind history.Kind, request history.Request) (canCommit, 
 		canCommit = true
 	}
 	return canCommit, canReject || !canCommit
+}
+
+// omitLostRotation returns the state without the merged revocation of an earlier attempt of the rotation.
+func (s State) omitLostRotation(rotation history.Request) State {
+	if lostID := s.getToken(rotation.TokenID).lostReplacementID; lostID != "" && lostID == rotation.NewTokenID {
+		s.tokens = slices.Clone(s.tokens)
+		s.editToken(rotation.TokenID).isRevoked = false
+	}
+	return s
 }
 
 // Apply returns the state after a write, without testing whether the write is allowed.
@@ -136,7 +147,10 @@ func (s State) Apply(event *history.Event) State {
 		deleted := s.editToken(request.TokenID)
 		deleted.exists, deleted.document = false, ""
 	case history.RevokeToken:
-		s.editToken(request.TokenID).isRevoked = true
+		// Only the merged revocation of a rotation has a NewTokenID. It changes nothing if the ID is revoked already.
+		if revoked := s.editToken(request.TokenID); !revoked.isRevoked || request.NewTokenID == "" {
+			revoked.isRevoked, revoked.lostReplacementID = true, request.NewTokenID
+		}
 	case history.RevokeAccount:
 		// The documentation does not say whether this changes the revision.
 		s.revokedThrough, s.account.revision = s.creationCount, 0
