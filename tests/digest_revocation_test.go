@@ -2,6 +2,8 @@ package tests
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +46,7 @@ func TestRevocationByDigestCoversANativeTokenThatAppearsLater(t *testing.T) {
 	}
 }
 
-func TestOpenRestoreRecreatesNoNativeTokenThatIsRevokedByDigest(t *testing.T) {
+func TestOpenRestoreKeepsALaterRevocationByDigest(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	deleted, orphaned := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("payments/deleted")
 	kept := c.commitWrite(client.IssueToken{Account: ledgerAccount})
@@ -57,12 +59,12 @@ func TestOpenRestoreRecreatesNoNativeTokenThatIsRevokedByDigest(t *testing.T) {
 	c.revokeByDigest(orphaned.Token)
 
 	var report struct {
-		TokensSkipped int `json:"tokens_skipped"`
+		TokensRecreated int `json:"tokens_recreated"`
 	}
 	c.runner.decodeJSON(&report, exitSuccess, "--timeout", "1m", "restore", "approve", jobID, "--wait")
-	require.Equal(t, 1, report.TokensSkipped)
+	require.Equal(t, 2, report.TokensRecreated)
 	c.requireValid(kept.Token)
-	c.requireInvalid(deleted.Token, client.InvalidUnknown)
+	c.requireInvalid(deleted.Token, client.InvalidRevoked)
 	c.requireInvalid(orphaned.Token, client.InvalidRevoked)
 }
 
@@ -199,4 +201,36 @@ func TestVaultReportsADeletedTokenThatWasRevokedByDigest(t *testing.T) {
 	require.Len(t, secrets, 2)
 	s.requireValid(secrets[deleted.TokenID].Token)
 	s.requireValid(secrets[live.TokenID].Token)
+}
+
+func TestRestoreRecreatesTheRecordsOfTokensThatWereRevokedByDigest(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	created := c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	issuance := client.IssueToken{Account: ledgerAccount, Document: []byte("owner=payments")}
+	revokedFirst, deletedFirst := c.commitWrite(issuance), c.commitWrite(issuance)
+	c.revokeByDigest(revokedFirst.Token)
+	target := c.commitWrite(client.DeleteToken{TokenID: revokedFirst.TokenID}).CommitTime.Add(-time.Nanosecond)
+	c.commitWrite(client.DeleteToken{TokenID: deletedFirst.TokenID})
+	c.revokeByDigest(deletedFirst.Token)
+	c.waitForArchive(time.Now())
+
+	plan := c.runner.runRestoreCommand(exitSuccess, "plan", "--prefix", "payments/", "--to", formatTime(target))
+	job := c.restorePrefix("payments/", target)
+	require.Equal(t, restoreCounts{TokensRecreated: 2}, plan.restoreCounts)
+	require.Equal(t, plan.restoreCounts, job.restoreCounts)
+	for _, issued := range []client.WriteResult{revokedFirst, deletedFirst} {
+		c.requireInvalid(issued.Token, client.InvalidRevoked)
+		record, err := c.operator.GetToken(c.ctx, issued.TokenID)
+		require.NoError(t, err)
+		require.Equal(t, client.StateRevoked, record.State)
+		require.Equal(t, issuance.Document, record.Document)
+	}
+
+	// The revocation that the job has written is not that of another principal.
+	c.waitForArchive(time.Now())
+	path := filepath.Join(t.TempDir(), "revoked.jsonl")
+	c.runner.runText(exitSuccess, "vault", "revocations", "--principal", "operator:operator", "--from", formatTime(created.CommitTime), "--output", path)
+	list, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(list), deletedFirst.TokenID)
 }

@@ -157,7 +157,7 @@ func TestRepeatedRevocationOfASecretReturnsItsFirstCommitTime(t *testing.T) {
 	}
 }
 
-func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
+func TestRestoreKeepsTheRevocationOfADeletedTokenByDigest(t *testing.T) {
 	c := startRestoreCluster(t, devcluster.Options{})
 	revoked := c.createAccountWithToken(ledgerAccount)
 	kept := c.commitWrite(client.IssueToken{Account: ledgerAccount})
@@ -170,7 +170,7 @@ func TestRestoreRecreatesNoNativeTokenThatWasRevokedByDigest(t *testing.T) {
 	c.waitForArchive(time.Now())
 	c.restorePrefix("payments/", target)
 	c.requireValid(kept.Token)
-	c.requireInvalid(revoked.Token, client.InvalidUnknown)
+	c.requireInvalid(revoked.Token, client.InvalidRevoked)
 }
 
 // The first attempts are staggered, so that the crash ends some between the reservation of their request ID and their tombstone.

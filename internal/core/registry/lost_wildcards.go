@@ -97,7 +97,6 @@ func (r *restorer) revokeWildcardMatches(names NameRange) (needsRepeat bool) {
 	}
 	count := min(len(search.pendingIDs), maxWildcardMatchesPerEntry)
 	for _, id := range search.pendingIDs[:count] {
-		// A deleted token is revoked too, because a restore recreates an imported one despite the wildcard ID.
 		switch account, firstMutation := r.getMarker(id).GetAccount(), len(r.mutations); {
 		case account == "" || id.Expiry() <= r.getWatermark() || r.isIDRevoked(id):
 		case !IsUnderRevokerPrefixes(account, search.prefixesByDigest[id.Digest()]):

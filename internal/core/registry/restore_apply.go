@@ -21,8 +21,8 @@ const (
 )
 
 // stepApplier merges one batch into the live rows. It writes only account, token and document rows, the
-// schedule of the sweep, and the job. It writes no revocation, and reads only those of digests: restored rows keep their
-// creation sequence, so the validity rule applies every other to them, whenever it was committed.
+// schedule of the sweep, and the job. Restored rows keep their creation sequence, so the validity rule applies every
+// revocation to them, whenever it was committed. That rule reads none of a digest, which is therefore repeated for the token's ID.
 type stepApplier struct {
 	*restorer
 	job       *logentry.RestoreJobRow
@@ -300,9 +300,13 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
 	target := action.GetRow()
-	if !a.isIssuedTo(record.id, record.uid) || !target.GetImported() && a.isDigestRevoked(record.id, record.account) {
+	if !a.isIssuedTo(record.id, record.uid) {
 		a.report.TokensSkipped++
 		return
+	}
+	// The revocation of the digest could not find the ID if the token was deleted then.
+	if a.isDigestRevoked(record.id, record.account) && !a.isIDRevoked(record.id) {
+		a.putRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &logentry.RevocationRow{Sequence: a.Sequence})
 	}
 	a.putRow(key, &logentry.TokenRow{
 		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),

@@ -11,7 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// isDigestRevoked reports whether the shard may no longer create a token with the ID on an account, by any kind of write. The
+// isDigestRevoked reports whether the shard may no longer create a valid token with the ID on an account, by any write. The
 // gateway that revokes a wildcard ID then revokes the existing tokens by their IDs. See journal/bug-native-token-revoked-by-digest.md.
 func (t *transaction) isDigestRevoked(id token.ID, account string) bool {
 	key := logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID())

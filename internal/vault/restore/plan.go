@@ -140,7 +140,9 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 			return nil
 		}
 		if p.isRevokedByWildcard(account.name, s) {
-			return p.addSkippedToken(ctx, token.ID(s.message.GetRestoreToken().GetTokenId()))
+			if err := p.countWildcardRevocation(ctx, token.ID(s.message.GetRestoreToken().GetTokenId())); err != nil {
+				return err
+			}
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
 		s.addTo(p.plan.GetChanges())
@@ -164,19 +166,18 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	return nil
 }
 
-// isRevokedByWildcard reports whether the live cluster will skip the step, because its token is deleted and revoked by its SHA-256.
+// isRevokedByWildcard reports whether the step recreates a token that is revoked by its SHA-256.
 func (p *planner) isRevokedByWildcard(name string, s step) bool {
 	restoration := s.message.GetRestoreToken()
-	if restoration == nil || s.isLiveToken || restoration.GetRow().GetImported() {
+	if restoration == nil || s.isLiveToken {
 		return false
 	}
 	wildcard := p.wildcards[token.ID(restoration.GetTokenId()).Digest()]
 	return wildcard != nil && registry.IsUnderRevokerPrefixes(name, wildcard.GetRevokerPrefixes())
 }
 
-// addSkippedToken also counts the token's revocation, unless one of its ID is there for countRevocations.
-func (p *planner) addSkippedToken(ctx context.Context, id token.ID) error {
-	p.plan.Changes.TokensSkipped++
+// countWildcardRevocation counts the token's revocation, unless one of its ID is there for countRevocations.
+func (p *planner) countWildcardRevocation(ctx context.Context, id token.ID) error {
 	for _, err := range p.shard.ScanKeyHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, id)) {
 		return err
 	}
