@@ -35,7 +35,7 @@ type restoreProgress struct {
 	startTime, changeTime, outputTime time.Time
 }
 
-// waitForRestore returns the job once it is cancelled, or closed and no longer blocking on every shard. approval may be nil. An
+// waitForRestore returns the job once it is closed and no longer blocking on every shard. approval may be nil. An
 // outage of either side only prolongs the wait.
 func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, approval *vaultv1.RestoreApproval) (*client.RestoreStatus, error) {
 	progress := &restoreProgress{app: s.app, planned: newRestoreChangesOutput(approval.GetPlannedChanges()), changeTime: time.Now()}
@@ -47,7 +47,8 @@ func (s *restoreSession) waitForRestore(ctx context.Context, jobID string, appro
 		case err != nil && getExitCode(err) != exitUnavailable:
 			progress.erase()
 			return nil, err
-		case job.GetCloseTime() != nil || checkNotCancelled(job) != nil:
+		// An interrupted cancellation leaves the job open on some shards.
+		case job.GetCloseTime() != nil || checkNotCancelled(job) != nil && time.Since(progress.changeTime) >= restoreStallInterval:
 			progress.erase()
 			return job, nil
 		case err == nil:

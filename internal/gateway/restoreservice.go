@@ -205,9 +205,14 @@ func (s restoreService) CancelRestore(ctx context.Context, request *tessalyv1.Ca
 
 // cancelJob takes a nil principal for the gateway's own cancellation.
 func (s restoreService) cancelJob(ctx context.Context, principal *nodepb.Principal, jobID, reason string) (*tessalyv1.RestoreStatus, error) {
-	responses, err := s.callShards(ctx, s.gateway.getShards(), func(ctx context.Context, client nodepb.RestoreControlServiceClient, shard uint32) (*nodepb.RestoreJobsResponse, error) {
+	cancelOnShard := func(ctx context.Context, client nodepb.RestoreControlServiceClient, shard uint32) (*nodepb.RestoreJobsResponse, error) {
 		return client.CancelRestoreJob(ctx, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: reason, Principal: principal})
-	})
+	}
+	responses, err := s.callShards(ctx, s.gateway.getShards(), cancelOnShard)
+	if err == nil && slices.ContainsFunc(responses.findJob(jobID), (*logentry.RestoreJobRow).GetChangedAdminAccount) {
+		// Only the fences of a repeat follow the last step of every shard.
+		responses, err = s.callShards(ctx, s.gateway.getShards(), cancelOnShard)
+	}
 	if err := cmp.Or(err, responses.findRejection()); err != nil {
 		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "restore job=%s may still be open on some shards; cancel it again: %w", jobID, err)
 	}

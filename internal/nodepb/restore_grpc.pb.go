@@ -33,7 +33,8 @@ type RestoreControlServiceClient interface {
 	OpenRestoreJob(ctx context.Context, in *OpenRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	GetRestoreJobs(ctx context.Context, in *GetRestoreJobsRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused. Of a finished
-	// job, it only ends the block.
+	// job, it only ends the block. It includes FenceAdminTokens. No call returns a cancelled job that has changed an admin
+	// account before the authorization deadlines of that account's writes have passed.
 	CancelRestoreJob(ctx context.Context, in *CancelRestoreJobRequest, opts ...grpc.CallOption) (*RestoreJobsResponse, error)
 }
 
@@ -84,7 +85,8 @@ type RestoreControlServiceServer interface {
 	OpenRestoreJob(context.Context, *OpenRestoreJobRequest) (*RestoreJobsResponse, error)
 	GetRestoreJobs(context.Context, *GetRestoreJobsRequest) (*RestoreJobsResponse, error)
 	// CancelRestoreJob also records an unknown job as cancelled, so that a delayed open is refused. Of a finished
-	// job, it only ends the block.
+	// job, it only ends the block. It includes FenceAdminTokens. No call returns a cancelled job that has changed an admin
+	// account before the authorization deadlines of that account's writes have passed.
 	CancelRestoreJob(context.Context, *CancelRestoreJobRequest) (*RestoreJobsResponse, error)
 	mustEmbedUnimplementedRestoreControlServiceServer()
 }

@@ -138,17 +138,20 @@ func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.C
 
 // FenceAdminTokens covers the writes whose deadlines the span of the clocks has prolonged. The vault has waited for the others.
 func (s *restoreApplyService) FenceAdminTokens(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
-	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, s.store.fenceJobRanges)
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, addJobFences(s.store, registry.GetRestoreJobs))
 }
 
-func (s *Store) fenceJobRanges(reader registry.Reader, environment registry.Environment, request *nodepb.GetRestoreJobsRequest) (registry.RestoreOutcome, error) {
-	outcome, err := registry.GetRestoreJobs(reader, environment, request)
-	bounds := s.options.MajorityTime.Read()
-	for _, job := range outcome.Response.GetJobs() {
-		// A job that was cancelled before it was opened has no specification.
-		if names, rejection := registry.ValidateRestoreSpecification(job.GetSpecification()); rejection == nil && bounds.GetWidth() > 0 {
-			s.authorizationFences.addRangeFence(s.options.Clock.Monotonic(), bounds, names)
+// addJobFences extends evaluate to fence the admin tokens in the range of its job while the clocks disagree.
+func addJobFences[Request restoreRequest](s *Store, evaluate restoreEvaluator[Request]) restoreEvaluator[Request] {
+	return func(reader registry.Reader, environment registry.Environment, request Request) (registry.RestoreOutcome, error) {
+		outcome, err := evaluate(reader, environment, request)
+		bounds := s.options.MajorityTime.Read()
+		for _, job := range outcome.Response.GetJobs() {
+			// A job that was cancelled before it was opened has no specification.
+			if names, rejection := registry.ValidateRestoreSpecification(job.GetSpecification()); rejection == nil && bounds.GetWidth() > 0 {
+				s.authorizationFences.addRangeFence(s.options.Clock.Monotonic(), bounds, names)
+			}
 		}
+		return outcome, err
 	}
-	return outcome, err
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -17,6 +19,9 @@ import (
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
+
+// cancellationTimeout bounds completeCancellation.
+const cancellationTimeout = 5 * time.Second
 
 // restoreControlService serves gateways, and restoreApplyService the vault. They are separate services
 // so that neither authority can do the other's part. restore.proto states the contract of each method.
@@ -80,12 +85,25 @@ func addRestoreTask[Request restoreRequest](call *restoreCall, task Task, reques
 	call.tasks = append(call.tasks, task)
 }
 
-// submit returns the response after the release of every entry.
+// submit returns the response after the release of every entry, and after the end of a cancelled job's wait.
 func (c *restoreCall) submit(ctx context.Context, shard uint32) (*nodepb.RestoreJobsResponse, error) {
 	if _, err := c.store.Submit(ctx, shard, c.tasks...); err != nil {
 		return nil, err
 	}
+	if jobs := c.response.GetJobs(); len(jobs) == 1 && jobs[0].GetAwaitsAuthorizedWrites() && c.response.GetError() == nil {
+		return c.store.completeCancellation(ctx, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobs[0].GetJobId()})
+	}
 	return c.response, nil
+}
+
+// completeCancellation follows the release of a job's last step. Any call that reads the job runs it, so it survives a change of
+// leader and the failure of the caller that cancelled.
+func (s *Store) completeCancellation(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
+	// A caller with a shorter timeout than the wait finds the result when it repeats its call.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
+	defer cancel()
+	time.Sleep(registry.AuthorizationLifetime + clock.MaxSkew)
+	return submitRestoreCall(ctx, s, buildControlTask(""), request, registry.CompleteCancellation)
 }
 
 // submitRestoreCall evaluates a request as one entry.
@@ -114,7 +132,7 @@ func (s *restoreControlService) GetRestoreJobs(ctx context.Context, request *nod
 }
 
 func (s *restoreControlService) CancelRestoreJob(ctx context.Context, request *nodepb.CancelRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
-	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.CancelRestoreJob)
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, addJobFences(s.store, registry.CancelRestoreJob))
 }
 
 func (s *restoreApplyService) GetRestoreJobs(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
@@ -122,7 +140,7 @@ func (s *restoreApplyService) GetRestoreJobs(ctx context.Context, request *nodep
 }
 
 func (s *restoreApplyService) CancelRestoreJob(ctx context.Context, request *nodepb.CancelRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
-	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.CancelRestoreJob)
+	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, addJobFences(s.store, registry.CancelRestoreJob))
 }
 
 func (s *restoreApplyService) FinishRestoreJob(ctx context.Context, request *nodepb.FinishRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {

@@ -47,8 +47,10 @@ type RestoreJobRow struct {
 	Blocking bool `protobuf:"varint,13,opt,name=blocking,proto3" json:"blocking,omitempty"`
 	// A step has changed an account that had a scope to write or revoke, or one of its tokens.
 	ChangedAdminAccount bool `protobuf:"varint,14,opt,name=changed_admin_account,json=changedAdminAccount,proto3" json:"changed_admin_account,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The job is cancelled, but writes of the admin tokens that it has changed may still commit, so close_time is provisional.
+	AwaitsAuthorizedWrites bool `protobuf:"varint,15,opt,name=awaits_authorized_writes,json=awaitsAuthorizedWrites,proto3" json:"awaits_authorized_writes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RestoreJobRow) Reset() {
@@ -175,6 +177,13 @@ func (x *RestoreJobRow) GetBlocking() bool {
 func (x *RestoreJobRow) GetChangedAdminAccount() bool {
 	if x != nil {
 		return x.ChangedAdminAccount
+	}
+	return false
+}
+
+func (x *RestoreJobRow) GetAwaitsAuthorizedWrites() bool {
+	if x != nil {
+		return x.AwaitsAuthorizedWrites
 	}
 	return false
 }
@@ -484,7 +493,7 @@ var File_internal_core_logentry_restore_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\n" +
-	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\xc6\x04\n" +
+	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\x80\x05\n" +
 	"\rRestoreJobRow\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12.\n" +
@@ -503,7 +512,8 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\x06report\x18\v \x01(\v2\x19.tessaly.v1.RestoreReportR\x06report\x12#\n" +
 	"\rcancel_reason\x18\f \x01(\tR\fcancelReason\x12\x1a\n" +
 	"\bblocking\x18\r \x01(\bR\bblocking\x122\n" +
-	"\x15changed_admin_account\x18\x0e \x01(\bR\x13changedAdminAccount\"\x88\x01\n" +
+	"\x15changed_admin_account\x18\x0e \x01(\bR\x13changedAdminAccount\x128\n" +
+	"\x18awaits_authorized_writes\x18\x0f \x01(\bR\x16awaitsAuthorizedWrites\"\x88\x01\n" +
 	"\x10RestoreFencesRow\x129\n" +
 	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\x129\n" +
 	"\x06blocks\x18\x02 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06blocks\"\x98\x01\n" +

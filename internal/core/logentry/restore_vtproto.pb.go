@@ -52,6 +52,16 @@ func (m *RestoreJobRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsAuthorizedWrites {
+		i--
+		if m.AwaitsAuthorizedWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ChangedAdminAccount {
 		i--
 		if m.ChangedAdminAccount {
@@ -539,6 +549,9 @@ func (m *RestoreJobRow) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ChangedAdminAccount {
+		n += 2
+	}
+	if m.AwaitsAuthorizedWrites {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1072,6 +1085,26 @@ func (m *RestoreJobRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChangedAdminAccount = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAuthorizedWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAuthorizedWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2178,6 +2211,26 @@ func (m *RestoreJobRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChangedAdminAccount = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAuthorizedWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAuthorizedWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -264,8 +264,19 @@ func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.Ca
 		}
 		return r.buildOutcome(nil, job)
 	}
-	job.CancelReason = request.GetReason()
+	job.CancelReason, job.AwaitsAuthorizedWrites = request.GetReason(), job.GetChangedAdminAccount()
 	r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_CANCELLED)
+	return r.buildOutcome(nil, job)
+}
+
+// CompleteCancellation evaluates the end of a cancelled job's wait for authorized writes. A repeat changes nothing.
+func CompleteCancellation(reader Reader, environment Environment, request *nodepb.GetRestoreJobsRequest) (RestoreOutcome, error) {
+	r := newRestorer(reader, environment)
+	job := r.getJob(request.GetJobId())
+	if job.GetAwaitsAuthorizedWrites() {
+		job.AwaitsAuthorizedWrites, job.CloseTime = false, r.CommitTime
+		r.putJob(job)
+	}
 	return r.buildOutcome(nil, job)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -92,9 +93,15 @@ func callLeader[Request interface{ GetShard() uint32 }](ctx context.Context, fin
 // cancelJob closes a job on every shard that has not finished it, and returns the job rows by shard.
 func (find FindLeaderFunc) cancelJob(ctx context.Context, shardCount uint32, jobID, reason string) ([]*logentry.RestoreJobRow, error) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), registry.MaxCancelReasonLength)], "")
-	return collectJobs(ctx, shardCount, func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
+	cancelOnShard := func(ctx context.Context, shard uint32) (*logentry.RestoreJobRow, error) {
 		return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.CancelRestoreJob, &nodepb.CancelRestoreJobRequest{Shard: shard, JobId: jobID, Reason: reason})
-	})
+	}
+	jobs, err := collectJobs(ctx, shardCount, cancelOnShard)
+	if err != nil || !slices.ContainsFunc(jobs, (*logentry.RestoreJobRow).GetChangedAdminAccount) {
+		return jobs, err
+	}
+	// Only the fences of a repeat follow the last step of every shard.
+	return collectJobs(ctx, shardCount, cancelOnShard)
 }
 
 func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID string) (*logentry.RestoreJobRow, error) {
