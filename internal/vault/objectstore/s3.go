@@ -17,6 +17,8 @@ import (
 const (
 	// holdTag is on the objects whose legal hold the vault has set.
 	holdTag = "tessaly-legal-hold"
+	// codeBucketHasNoLock is the error code of GetObjectLockConfiguration for a bucket without Object Lock.
+	codeBucketHasNoLock = "ObjectLockConfigurationNotFoundError"
 	// codeHoldNeverSet is the error code of GetObjectLegalHold for an object that has never had a hold.
 	codeHoldNeverSet = "NoSuchObjectLockConfiguration"
 	// codeUnreadable is MinIO's error code for an object that it has too few intact parts of.
@@ -39,7 +41,9 @@ type S3 struct {
 // NewS3 returns a store for the keys under prefix. It writes nothing, and fails unless the bucket has Object Lock.
 func NewS3(ctx context.Context, client *minio.Client, bucket, prefix string) (*S3, error) {
 	enabled, _, _, _, err := client.GetObjectLockConfig(ctx, bucket)
-	if err != nil || enabled != "Enabled" {
+	if err != nil && minio.ToErrorResponse(err).Code != codeBucketHasNoLock {
+		return nil, fmt.Errorf("open bucket=%s: %w", bucket, err)
+	} else if enabled != "Enabled" {
 		return nil, fmt.Errorf("open bucket=%s, which must have Object Lock: %w", bucket, cmp.Or(err, errors.ErrUnsupported))
 	}
 	return &S3{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil

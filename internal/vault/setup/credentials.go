@@ -14,11 +14,12 @@ type redactingProvider struct{ credentials.FileAWSCredentials }
 // RetrieveWithCredContext wraps only file system errors, because the INI parser's errors quote a line of the file.
 func (p *redactingProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
 	value, err := p.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
-	if err == nil {
+	// The client would send unsigned requests without a key.
+	if err == nil && value.AccessKeyID != "" && value.SecretAccessKey != "" {
 		return value, nil
 	}
 	if _, isPathError := errors.AsType[*fs.PathError](err); !isPathError {
-		err = fmt.Errorf("expected an INI file whose [%s] profile yields an access key ID and a secret access key", p.Profile)
+		err = fmt.Errorf("expected a UTF-8 INI file whose [%s] profile has aws_access_key_id and aws_secret_access_key", p.Profile)
 	}
 	return credentials.Value{}, fmt.Errorf("load credentials_file=%s: %w", p.Filename, err)
 }
