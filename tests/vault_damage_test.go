@@ -167,7 +167,7 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 	firstStored := c.findFirstStoredSequence()
 	require.NoError(t, c.Heal())
 	c.startVaultNodes(c.listVaultNodes()...)
-	tail := periods[len(periods)-1]
+	removed, tail := periods[3], periods[len(periods)-1]
 	var expectedRanges [][2]uint64
 	for index := range segmentDamages {
 		expectedRanges = append(expectedRanges, [2]uint64{periods[2*index+1].firstSequence, periods[2*index+1].lastSequence})
@@ -175,8 +175,10 @@ func TestDamageOfEveryCopyIsAnExactGap(t *testing.T) {
 	c.waitForCopies(func(status copyReport) error {
 		var actualRanges [][2]uint64
 		for _, gap := range status.Gaps {
-			if !gap.Permanent {
-				return fmt.Errorf("gap=%+v, expected only permanent ones", gap)
+			// A missing segment may return, and with it the state of the entries that follow it.
+			isOpen := gap.FirstSequence >= removed.firstSequence && gap.LastSequence < tail.firstSequence
+			if gap.Permanent == isOpen {
+				return fmt.Errorf("gap=%+v, expected permanent=%t", gap, !isOpen)
 			}
 			switch last := len(actualRanges) - 1; {
 			case gap.Reason == "image_missing":

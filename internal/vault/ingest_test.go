@@ -336,7 +336,7 @@ func TestDamageIsFoundAndRepairedWithoutAnOperator(t *testing.T) {
 	}, waitTimeout, 20*time.Millisecond)
 }
 
-func TestUnrepairableDamageIsAnExactGap(t *testing.T) {
+func TestMissingSegmentIsAnExactOpenGapUntilItReturns(t *testing.T) {
 	h := newHarness(t, "a1")
 	for range 3 {
 		h.writeSegment(10, "a1")
@@ -344,13 +344,24 @@ func TestUnrepairableDamageIsAnExactGap(t *testing.T) {
 	h.cluster.Truncate(0)
 	segments := h.listSegments("a1")
 	require.Len(t, segments, 3)
-	require.NoError(t, os.Remove(segments[1]))
+	hiddenPath := filepath.Join(t.TempDir(), "segment")
+	require.NoError(t, os.Rename(segments[1], hiddenPath))
 	h.countDamage("a1")
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
-		assert.Equal(t, []gap{{0, entriesMissing, 11, 20, true}, {0, imageMissing, 21, 30, true}}, listGaps(status))
+		assert.Equal(t, []gap{{0, entriesMissing, 11, 20, false}, {0, imageMissing, 21, 30, false}}, listGaps(status))
 		// A restarted node reports no shard before its first poll of the stores.
 		if assert.NotEmpty(t, status.GetShards()) {
 			assert.Len(t, status.GetShards()[0].GetRestorableIntervals(), 2)
+		}
+	})
+	require.NoError(t, os.Rename(hiddenPath, segments[1]))
+	h.waitUntilRestorableFromStart("a1")
+}
+
+func (h *harness) waitUntilRestorableFromStart(name string) {
+	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		if assert.Empty(t, listGaps(status)) && assert.Len(t, status.GetRestorableIntervals(), 1) {
+			assert.Equal(t, h.getCommitTime(0, 1), status.GetShards()[0].GetRestorableIntervals()[0].GetStart().AsTime().UnixNano())
 		}
 	})
 }

@@ -135,7 +135,7 @@ func (s *Server) listShardGaps(status ingest.ShardStatus) []*vaultv1.Gap {
 		if extent.GetLast().GetSequence() > extent.GetAfter().GetSequence() {
 			gap := describeGaps(number, []history.Gap{{After: extent.GetAfter(), Last: extent.GetLast()}})[0]
 			gap.Reason = vaultv1.GapReason_GAP_REASON_IMAGE_MISSING
-			gap.Permanent = slices.ContainsFunc(gaps, func(before *vaultv1.Gap) bool {
+			gap.Permanent = !status.Shard.MayRecoverImage(extent) && slices.ContainsFunc(gaps, func(before *vaultv1.Gap) bool {
 				return before.GetPermanent() && before.GetLastSequence() == extent.GetAfter().GetSequence()
 			})
 			gaps = append(gaps, gap)

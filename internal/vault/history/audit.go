@@ -137,7 +137,7 @@ func (v *verifier) confirmUnreadable(ctx context.Context, damages []Damage) erro
 		return fmt.Errorf("the object store cannot read back a new manifest; check it, and verify again: %w", err)
 	}
 	for _, damage := range damages {
-		if _, err := readObject(ctx, v.options.Store, objectstore.Object{Name: damage.Object}, math.MaxInt64); !isDamage(err) {
+		if _, err := readObject(ctx, v.options.Store, objectstore.Object{Name: damage.Object, MaxSize: math.MaxInt64}); !isDamage(err) {
 			return cmp.Or(err, fmt.Errorf("object=%s was unreadable for a time; check the disk, and verify again", damage.Object))
 		}
 	}
@@ -185,9 +185,11 @@ func isManifestLost(state *vaultpb.ShardState, number uint64) bool {
 	})
 }
 
-// mayBeReadableLater reports whether err, from reading the manifest with number, is a failure that no verification has confirmed.
-func mayBeReadableLater(state *vaultpb.ShardState, number uint64, err error) bool {
-	return errors.Is(err, objectstore.ErrUnreadable) && !isManifestLost(state, number) && number >= state.GetFirstManifest()
+// mayBeReadableLater reports whether err, from manifest number or its segment, is a failed read of a needed object that
+// no verification has signed as lost. manifest is nil if it could not be read.
+func mayBeReadableLater(state *vaultpb.ShardState, number uint64, manifest *signedManifest, err error) bool {
+	return isFailedRead(err) && !isManifestLost(state, number) && number >= state.GetFirstManifest() &&
+		(manifest == nil || isSegmentNeeded(state, manifest.GetSegment()))
 }
 
 func hasImage(state *vaultpb.ShardState, id uint64) bool {
@@ -203,7 +205,7 @@ func isSegmentNeeded(state *vaultpb.ShardState, descriptor *vaultpb.Segment) boo
 }
 
 func readVerifiedSegment(ctx context.Context, store objectstore.Store, descriptor *vaultpb.Segment) ([]byte, error) {
-	content, err := readObject(ctx, store, locateSegmentObject(descriptor), descriptor.GetSize())
+	content, err := readObject(ctx, store, locateSegmentObject(descriptor))
 	if err != nil {
 		return nil, err
 	}

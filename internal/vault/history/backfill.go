@@ -208,8 +208,13 @@ func (s *Shard) SplitGap(ctx context.Context, position *logentry.Position) (isSp
 	})
 }
 
-// MarkGapPermanent signs that no store and no other copy has the entries of gap.
+// MarkGapPermanent signs that no store and no other copy has the entries of gap. It does nothing while
+// RetryLostObjects may still fill it.
 func (s *Shard) MarkGapPermanent(ctx context.Context, gap Gap) error {
+	if s.lost.maySupply(s.GetState(), gap.overlapsContent) {
+		return nil
+	}
+	s.logger.Error("no store and no other copy has the entries", "first_sequence", gap.After.GetSequence()+1, "last_sequence", gap.Last.GetSequence())
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// A record that overlaps this gap describes an earlier form of it, unless it is an epoch boundary that ends later.
 		state.PermanentGaps = append(slices.DeleteFunc(state.GetPermanentGaps(), func(signed *vaultpb.PermanentGap) bool {

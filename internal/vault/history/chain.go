@@ -166,6 +166,15 @@ func (c *manifestChain) checkReadable(ctx context.Context) error {
 	return err
 }
 
+// isLinkedBySuccessor reports whether the next manifest is readable, and has signed hash as that of manifest number.
+func (c *manifestChain) isLinkedBySuccessor(ctx context.Context, number uint64, hash []byte) (bool, error) {
+	next, err := c.options.readManifest(ctx, c.number, number+1)
+	if isDamage(err) {
+		return false, nil
+	}
+	return err == nil && next.GetPreviousNumber() == number && bytes.Equal(next.GetPreviousHash(), hash), err
+}
+
 // visitObjects visits a manifest's segment, then the manifest.
 func (c *manifestChain) visitObjects(manifest *signedManifest, visit func(objectstore.Object) error) error {
 	if manifest.GetSegment() != nil {
@@ -173,7 +182,7 @@ func (c *manifestChain) visitObjects(manifest *signedManifest, visit func(object
 			return err
 		}
 	}
-	return visit(objectstore.Object{Name: c.options.formatManifestName(c.number, manifest.GetNumber())})
+	return visit(c.options.locateManifestObject(c.number, manifest.GetNumber()))
 }
 
 // mergeEntries adds the entries of one segment to state, unless state has them. addition has one extent, and

@@ -28,11 +28,16 @@ type Interval struct {
 // Gap is a run of entries that the vault lacks: those in (After, Last]. The state at both ends may be known.
 type Gap struct {
 	After, Last *logentry.Position
-	// Permanent is set once no store and no other copy has the entries.
+	// Permanent is set once no store, no other copy and no unreadable object has the entries.
 	Permanent     bool
 	EpochBoundary bool
 	// MayHoldEpochs is set from AddNewestEpochImage to CompleteSkippedEpochs, on the gap before that image.
 	MayHoldEpochs bool
+}
+
+// HasSameBounds reports whether both gaps lack the same sequences.
+func (g Gap) HasSameBounds(other Gap) bool {
+	return g.After.GetSequence() == other.After.GetSequence() && g.Last.GetSequence() == other.Last.GetSequence()
 }
 
 // GetHead returns the newest archived position.
@@ -41,8 +46,16 @@ func (r *Reader) GetHead() *logentry.Position { return getHead(r.GetState()) }
 // ListIntervals returns the restorable intervals in ascending order.
 func (r *Reader) ListIntervals() []Interval { return listIntervals(r.GetState()) }
 
-// ListGaps returns the gaps below the head in ascending order.
-func (r *Reader) ListGaps() []Gap { return listGaps(r.GetState()) }
+// ListGaps returns the gaps below the head in ascending order. One that an unreadable object may fill is not permanent,
+// even if an earlier release has signed it so.
+func (r *Reader) ListGaps() []Gap {
+	state := r.GetState()
+	gaps := listGaps(state)
+	for index, gap := range gaps {
+		gaps[index].Permanent = gap.Permanent && (gap.EpochBoundary || !r.lost.maySupply(state, gap.overlapsContent))
+	}
+	return gaps
+}
 
 // ListUnbasedExtents returns the archived runs of entries that no image precedes, which happens only after
 // damage. The state is unknown from each one's After to just before its Last.

@@ -28,11 +28,10 @@ const overdueAge = 4 * 24 * time.Hour
 type expirer struct {
 	shardContext
 	chain            *manifestChain
+	locks            *lockExtender
 	maintenanceMutex *sync.Mutex
 
-	nextLockCheck   time.Duration
-	lockedRetention int64
-	deletedBelow    uint64
+	deletedBelow uint64
 	// deletionCursor is the last overdue manifest that deleteExpiredObjects has skipped, or zero.
 	deletionCursor uint64
 }
@@ -40,12 +39,12 @@ type expirer struct {
 // EnforceRetention extends the locks of needed objects, and removes the history before the oldest needed image.
 // It signs the expiry before it deletes anything, so a missing object is never mistaken for an expired one.
 func (e *expirer) EnforceRetention(ctx context.Context) error {
+	// Each step runs even if another fails: deleting is what frees a full disk. Locking and pruning are slow and do not
+	// change the state, so backfills do not wait for them.
 	e.maintenanceMutex.Lock()
-	// Each step runs even if another fails: deleting is what frees a full disk.
-	err := errors.Join(e.raiseFloor(ctx), e.extendLocks(ctx), e.deleteExpiredObjects(ctx))
+	err := errors.Join(e.raiseFloor(ctx), e.deleteExpiredObjects(ctx))
 	e.maintenanceMutex.Unlock()
-	// Pruning is slow and touches only records below the floor, so backfills do not wait for it.
-	return errors.Join(err, e.pruneIndex(ctx))
+	return errors.Join(err, e.locks.extendLocks(ctx), e.pruneIndex(ctx))
 }
 
 func (e *expirer) raiseFloor(ctx context.Context) error {
@@ -62,14 +61,9 @@ func (e *expirer) raiseFloor(ctx context.Context) error {
 	if err := e.archive.checkPolicyIsKnown(); err != nil {
 		return err
 	}
-	first := state.GetFirstManifest()
-	for ; first < last; first++ {
-		manifest, err := e.options.readManifest(ctx, e.number, first)
-		if err == nil && !isSegmentBelow(manifest.GetSegment(), floor) {
-			break
-		} else if err != nil && !isManifestLost(state, first) {
-			return err
-		}
+	first, err := e.findFirstNeededManifest(ctx, state, last, floor)
+	if err != nil {
+		return err
 	}
 	return e.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		// The policy or the clock may have changed since the floor was chosen.
@@ -79,6 +73,22 @@ func (e *expirer) raiseFloor(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// findFirstNeededManifest returns the oldest manifest, at most last, whose segment may not be below floor. That includes
+// a lost one that may become readable again, unless a later segment is below floor.
+func (e *expirer) findFirstNeededManifest(ctx context.Context, state *vaultpb.ShardState, last uint64, floor *logentry.Position) (uint64, error) {
+	first := state.GetFirstManifest()
+	for number := first; number < last; number++ {
+		switch manifest, err := e.options.readManifest(ctx, e.number, number); {
+		case err != nil && isManifestLost(state, number):
+		case err != nil || !isSegmentBelow(manifest.GetSegment(), floor):
+			return first, err
+		case number == first || manifest.GetSegment() != nil:
+			first = number + 1
+		}
+	}
+	return first, nil
 }
 
 // findFloor returns the position below which history may expire, or nil. It takes now, a time from the guard, for as
@@ -108,37 +118,6 @@ func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManif
 	state.PermanentGaps = slices.DeleteFunc(state.GetPermanentGaps(), func(gap *vaultpb.PermanentGap) bool { return gap.GetLast().GetSequence() <= floor.GetSequence() })
 	state.ClockMismatches = slices.DeleteFunc(state.GetClockMismatches(), func(mismatch *vaultpb.ClockMismatch) bool { return mismatch.GetEndTime() <= floor.GetCommitTime() })
 	state.LostManifests = slices.DeleteFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool { return lost.GetLast() < firstManifest })
-}
-
-// extendLocks visits manifests from the oldest, until one's initial lock suffices. Those after it are newer, and
-// were locked for at least as long, unless a clock that has since been corrected dated it in the future.
-func (e *expirer) extendLocks(ctx context.Context) error {
-	state, last := e.chain.getCommitted()
-	if e.options.Clock.Monotonic() < e.nextLockCheck && state.GetRetention() == e.lockedRetention {
-		return nil
-	}
-	var unreadableErr error
-	for number := state.GetFirstManifest(); number <= last; number++ {
-		manifest, err := e.options.readManifest(ctx, e.number, number)
-		if err == nil {
-			now, _ := e.chain.guard.Observe()
-			lockTime := retention.ComputeLockTime(time.Unix(0, manifest.GetCreateTime()), now, time.Duration(state.GetRetention()))
-			if lockTime.UnixNano() <= manifest.GetRetainUntil() && manifest.GetCreateTime() <= now.UnixNano() {
-				break
-			}
-			err = e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.ExtendLock(ctx, object, lockTime) })
-		}
-		if mayBeReadableLater(state, number, err) {
-			unreadableErr = err
-		} else if err != nil && !isDamage(err) {
-			return err
-		}
-	}
-	if unreadableErr != nil {
-		return unreadableErr
-	}
-	e.nextLockCheck, e.lockedRetention = e.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
-	return nil
 }
 
 // deleteExpiredObjects deletes in order, up to the first object that the object store refuses to delete. If that one
@@ -184,6 +163,10 @@ func (e *expirer) deleteManifests(ctx context.Context, after, end uint64) (overd
 }
 
 func (e *expirer) deleteManifest(ctx context.Context, manifest *signedManifest) error {
+	// The manifest was unreadable when it expired, and a later one may list its segment again.
+	if isSegmentNeeded(e.chain.getState(), manifest.GetSegment()) {
+		return e.options.Store.DeleteExpired(ctx, e.options.locateManifestObject(e.number, manifest.GetNumber()))
+	}
 	if err := e.archive.index.database.Delete(encodeNumberKey(e.number, tableSegments, manifest.GetSegment().GetHeader().GetId()), pebble.NoSync); err != nil {
 		return err
 	}

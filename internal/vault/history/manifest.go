@@ -71,7 +71,7 @@ func (o *Options) parseManifest(shard uint32, encoded []byte) (*signedManifest, 
 }
 
 func (o *Options) readManifest(ctx context.Context, shard uint32, number uint64) (*signedManifest, error) {
-	encoded, err := readObject(ctx, o.Store, objectstore.Object{Name: o.formatManifestName(shard, number)}, maxManifestSize)
+	encoded, err := readObject(ctx, o.Store, o.locateManifestObject(shard, number))
 	if err != nil {
 		return nil, err
 	}
@@ -148,20 +148,20 @@ func (o *Options) readCheckpoint(shard uint32) (checkpoint *signedManifest, err 
 	return checkpoint, nil
 }
 
-// isDamage reports whether err proves an object wrong or missing. Other errors may be transient. So may
-// objectstore.ErrUnreadable, which recordDamage confirms before it signs a loss.
+// isDamage reports whether err concerns one object, which is wrong, missing or unreadable. Any of those may be temporary,
+// so RetryLostObjects keeps reading the object. Other errors concern the object store as a whole.
 func isDamage(err error) bool {
 	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrTruncated) ||
 		errors.Is(err, objectstore.ErrUnreadable)
 }
 
-func readObject(ctx context.Context, store objectstore.Store, object objectstore.Object, maxSize int64) ([]byte, error) {
+func readObject(ctx context.Context, store objectstore.Store, object objectstore.Object) ([]byte, error) {
 	object, size, err := store.Stat(ctx, object)
 	if err != nil {
 		return nil, err
 	}
-	if size == 0 || size > maxSize {
-		return nil, fmt.Errorf("%w: object=%s has size=%d, expected 1 to %d", segment.ErrCorrupt, object.Name, size, maxSize)
+	if size == 0 || size > object.MaxSize {
+		return nil, fmt.Errorf("%w: object=%s has size=%d, expected 1 to %d", segment.ErrCorrupt, object.Name, size, object.MaxSize)
 	}
 	content := make([]byte, size)
 	return content, store.ReadAt(ctx, object, content, 0)

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,8 +56,19 @@ func locateSegmentObject(descriptor *vaultpb.Segment) objectstore.Object {
 	header := descriptor.GetHeader()
 	return objectstore.Object{
 		Name:    fmt.Sprintf("%s/segments/%05x/%016x", formatShardName(header.GetShard()), header.GetId()>>segmentGroupShift, header.GetId()) + descriptor.GetNameSuffix(),
-		Version: descriptor.GetObjectVersion(),
+		Version: descriptor.GetObjectVersion(), MaxSize: descriptor.GetSize(),
+		IsAuthentic: func(content []byte) bool {
+			hash := sha256.Sum256(content)
+			return bytes.Equal(hash[:], descriptor.GetSha256())
+		},
 	}
+}
+
+func (o *Options) locateManifestObject(shard uint32, number uint64) objectstore.Object {
+	return objectstore.Object{Name: o.formatManifestName(shard, number), MaxSize: maxManifestSize, IsAuthentic: func(content []byte) bool {
+		manifest, err := o.parseManifest(shard, content)
+		return err == nil && manifest.GetNumber() == number
+	}}
 }
 
 func (o *Options) formatStagingPath(shard uint32, suffix string) string {

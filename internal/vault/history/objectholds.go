@@ -3,8 +3,8 @@ package history
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -15,6 +15,15 @@ import (
 type holdCursor struct {
 	isHeld bool
 	last   uint64
+	// skipped lists the exceptions, of which a read failed.
+	skipped []uint64
+}
+
+func (c *holdCursor) recordResult(number uint64, err error) {
+	c.last, c.skipped = max(c.last, number), slices.DeleteFunc(c.skipped, func(skipped uint64) bool { return skipped == number })
+	if err != nil {
+		c.skipped = append(c.skipped, number)
+	}
 }
 
 // holdApplier copies a shard's legal holds to its objects.
@@ -45,21 +54,21 @@ func (h *holdApplier) ApplyLegalHolds(ctx context.Context) error {
 	if h.cursor.isHeld != isHeld {
 		h.cursor = holdCursor{isHeld: isHeld}
 	}
-	// An unreadable manifest holds back the cursor, but not the later objects.
-	var unreadableErr error
+	numbers := slices.Clone(h.cursor.skipped)
 	for number := max(h.cursor.last+1, state.GetFirstHeldManifest()); number <= last; number++ {
+		numbers = append(numbers, number)
+	}
+	var unreadableErr error
+	for _, number := range numbers {
 		if (len(h.chain.getState().GetLegalHolds()) > 0) != isHeld {
 			return nil
 		}
-		if err := h.setObjectHolds(ctx, number, isHeld); err != nil {
-			err = fmt.Errorf("apply legal hold: shard=%d manifest=%d is_held=%t: %w", h.number, number, isHeld, err)
-			if !errors.Is(err, objectstore.ErrUnreadable) {
-				return err
-			}
-			unreadableErr = cmp.Or(unreadableErr, err)
-		} else if unreadableErr == nil {
-			h.cursor.last = number
+		err := h.setObjectHolds(ctx, number, isHeld)
+		if err != nil && !isDamage(err) {
+			return err
 		}
+		h.cursor.recordResult(number, err)
+		unreadableErr = cmp.Or(unreadableErr, err)
 	}
 	if isHeld || unreadableErr != nil {
 		return unreadableErr
@@ -70,18 +79,18 @@ func (h *holdApplier) ApplyLegalHolds(ctx context.Context) error {
 	})
 }
 
-// setObjectHolds skips what is missing. A damaged manifest names no segment, but is still an object.
+// setObjectHolds skips what is signed as lost. A damaged manifest names no segment, but is still an object.
 func (h *holdApplier) setObjectHolds(ctx context.Context, number uint64, isHeld bool) error {
+	state := h.chain.getState()
 	manifest, err := h.options.readManifest(ctx, h.number, number)
-	if isDamage(err) && !mayBeReadableLater(h.chain.getState(), number, err) {
-		manifest = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}
-	} else if err != nil {
-		return err
+	if isDamage(err) && !mayBeReadableLater(state, number, nil, err) {
+		manifest, err = &signedManifest{Manifest: &vaultpb.Manifest{Number: number}}, nil
 	}
-	return h.chain.visitObjects(manifest, func(object objectstore.Object) error {
-		if err := h.options.Store.SetLegalHold(ctx, object, isHeld); !isDamage(err) {
-			return err
-		}
+	if err == nil {
+		err = h.chain.visitObjects(manifest, func(object objectstore.Object) error { return h.options.Store.SetLegalHold(ctx, object, isHeld) })
+	}
+	if err == nil || isDamage(err) && !mayBeReadableLater(state, number, manifest, err) {
 		return nil
-	})
+	}
+	return fmt.Errorf("apply legal hold: shard=%d manifest=%d is_held=%t: %w", h.number, number, isHeld, err)
 }

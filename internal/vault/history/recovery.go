@@ -17,8 +17,8 @@ import (
 )
 
 // checkShardIsStored fails if the object store ends before a shard's checkpoint. A mistyped prefix or an unmounted volume,
-// with nothing or an older copy beneath it, looks like that, and opening the shard would irreversibly sign its intact
-// history as lost.
+// with nothing or an older copy beneath it, looks like that, and opening the shard would continue its chain
+// in the wrong object store.
 func (a *Archive) checkShardIsStored(ctx context.Context, number uint32) error {
 	checkpoint, err := a.options.readChainCheckpoint(ctx, number)
 	if checkpoint == nil {
@@ -48,8 +48,34 @@ func (a *Archive) hasManifestAfter(ctx context.Context, shard uint32, after uint
 	return found, err
 }
 
+// adoptStoredHistory changes the state of checkpoint to list the history that the object store's own newest manifest
+// lists, if that is an earlier one. The checkpoint may come from another object store, whose losses are not this one's.
+// It keeps its policy, its epochs and its head, so that the missing part becomes an exact gap.
+func (a *Archive) adoptStoredHistory(ctx context.Context, checkpoint *signedManifest) error {
+	if isCurrent, err := a.hasManifestAfter(ctx, checkpoint.GetShard(), checkpoint.GetNumber()-1); err != nil || isCurrent {
+		return err
+	}
+	tail, err := a.options.findTailAfter(ctx, checkpoint.GetShard(), nil)
+	if isDamage(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	state, stored := checkpoint.GetState(), tail.newest.GetState()
+	extents := stored.GetExtents()
+	for _, later := range clipExtents(state.GetExtents(), getHead(stored)) {
+		extents = addExtent(extents, later.GetAfter(), later.GetLast())
+	}
+	state.Extents, state.Images = extents, stored.GetImages()
+	state.FirstManifest, state.LostManifests = stored.GetFirstManifest(), stored.GetLostManifests()
+	return nil
+}
+
 func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) {
 	tail, err := a.options.findChainTail(ctx, number)
+	if err == nil && a.options.AcceptsLostManifests {
+		err = a.adoptStoredHistory(ctx, tail.newest)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open shard: %w", err)
 	}
@@ -80,8 +106,7 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	}
 	// The last manifest is always read, because it may have come from the checkpoint.
 	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		err := v.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return v.archive.index.indexFrame(descriptor.GetHeader(), frame) })
-		return errors.Join(err, v.segments.putDescriptor(descriptor))
+		return v.segments.indexSegment(ctx, descriptor)
 	}}
 	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
 		return err

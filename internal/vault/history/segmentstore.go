@@ -87,3 +87,9 @@ func (s *segmentStore) getDescriptor(segmentID uint64) (*vaultpb.Segment, error)
 func (s *segmentStore) putDescriptor(descriptor *vaultpb.Segment) error {
 	return s.archive.index.database.Set(encodeNumberKey(s.number, tableSegments, descriptor.GetHeader().GetId()), mustMarshal(descriptor), pebble.NoSync)
 }
+
+// indexSegment verifies a stored segment against descriptor, and then indexes it.
+func (s *segmentStore) indexSegment(ctx context.Context, descriptor *vaultpb.Segment) error {
+	err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.archive.index.indexFrame(descriptor.GetHeader(), frame) })
+	return errors.Join(err, s.putDescriptor(descriptor))
+}

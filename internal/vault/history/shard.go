@@ -55,6 +55,7 @@ type Reader struct {
 	chain    *manifestChain
 	segments *segmentStore
 	recent   *recentPositions
+	lost     lostHistory
 }
 
 // GetNumber returns the shard's number.
@@ -77,7 +78,9 @@ func (a *Archive) newShard(number uint32, lastRecorded time.Time, newest *signed
 	shard, recent := &Shard{shardContext: base, chain: chain, segments: segments}, new(recentPositions)
 	shard.Reader = &Reader{shardContext: base, chain: chain, segments: segments, recent: recent}
 	shard.headWriter = &headWriter{shardContext: base, chain: chain, segments: segments, recent: recent, appendRequests: make(chan struct{}, 1)}
-	shard.expirer = &expirer{shardContext: base, chain: chain, maintenanceMutex: &shard.maintenanceMutex}
+	shard.expirer = &expirer{
+		shardContext: base, chain: chain, locks: &lockExtender{shardContext: base, chain: chain}, maintenanceMutex: &shard.maintenanceMutex,
+	}
 	shard.verifier = &verifier{shardContext: base, chain: chain, segments: segments, maintenanceMutex: &shard.maintenanceMutex}
 	shard.holdApplier = &holdApplier{shardContext: base, chain: chain}
 	shard.foreignObjectScanner = &foreignObjectScanner{shardContext: base}

@@ -157,7 +157,7 @@ func (g *stagedSegment) isFull() bool { return g.descriptor.GetEndOffset() >= se
 func (g *stagedSegment) seal(ctx context.Context) error {
 	if g.closeFile(); g.descriptor.GetEndOffset() > 0 {
 		uploadRetention := g.store.chain.getState().GetRetention()
-		if err := g.upload(ctx, g.computeLockTime(uploadRetention)); err != nil {
+		if err := g.upload(ctx, g.store.computeLockTime(uploadRetention)); err != nil {
 			return fmt.Errorf("seal segment: %w", err)
 		}
 		err := g.store.chain.commit(ctx, proto.CloneOf(g.descriptor), func(state *vaultpb.ShardState) error {
@@ -166,7 +166,7 @@ func (g *stagedSegment) seal(ctx context.Context) error {
 			}
 			// The manifest gets the longer lock, so extendLocks would never visit this segment.
 			if state.GetRetention() > uploadRetention {
-				return g.store.options.Store.ExtendLock(ctx, locateSegmentObject(g.descriptor), g.computeLockTime(state.GetRetention()))
+				return g.store.options.Store.ExtendLock(ctx, locateSegmentObject(g.descriptor), g.store.computeLockTime(state.GetRetention()))
 			}
 			return nil
 		})
@@ -189,8 +189,8 @@ func (g *stagedSegment) computeHash() (size int64, sum []byte, err error) {
 }
 
 // computeLockTime returns a time that is not before the lock time of the manifest, which is written a little later.
-func (g *stagedSegment) computeLockTime(retentionNanoseconds int64) time.Time {
-	now, _ := g.store.chain.guard.Observe()
+func (s *segmentStore) computeLockTime(retentionNanoseconds int64) time.Time {
+	now, _ := s.chain.guard.Observe()
 	return retention.ComputeLockTime(now, now, time.Duration(retentionNanoseconds)).Add(time.Hour)
 }
 
@@ -212,9 +212,9 @@ func (g *stagedSegment) uploadUnderCurrentName(ctx context.Context, retainUntil 
 	if err != nil {
 		return err
 	}
+	g.descriptor.Size, g.descriptor.Sha256 = size, sum
 	object := locateSegmentObject(g.descriptor)
 	object.Version, err = options.Store.Create(ctx, object.Name, objectstore.Source{FS: options.FS, Path: g.path, Size: size}, retainUntil)
-	g.descriptor.Size, g.descriptor.Sha256 = size, sum
 	if errors.Is(err, objectstore.ErrExists) {
 		// An earlier attempt stored it, or this object is not the vault's.
 		if object, _, err = options.Store.Stat(ctx, object); err == nil {

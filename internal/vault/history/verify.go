@@ -36,10 +36,15 @@ type Verification struct {
 }
 
 // Verify reads every sealed object of the node's shards and compares the index with it. It rewrites wrong index
-// records, and signs the loss of damaged objects, which leaves gaps for ingest to backfill.
+// records, and signs the loss of damaged objects, which leaves gaps for ingest to backfill. It first retries the lost ones.
 func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 	shards := a.ListShards()
-	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) { return shards[index].verify(ctx) })
+	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) {
+		if err := shards[index].RetryLostObjects(ctx); err != nil {
+			return Verification{}, err
+		}
+		return shards[index].verify(ctx)
+	})
 }
 
 // VerifyOffline checks an object store without writing anything. It uses Copy, Store, Keys and OwnsShard of

@@ -105,6 +105,9 @@ func (g *Ingester) Run(ctx context.Context) {
 		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "verify", (*follower).verifyDueHistory) })
 	})
 	tasks.Go(func() {
+		g.repeat(ctx, comparePeriod, func() { g.visitFollowers(ctx, "retry lost objects", (*follower).retryLostObjects) })
+	})
+	tasks.Go(func() {
 		g.repeat(ctx, comparePeriod, func() { g.visitFollowers(ctx, "list objects", (*follower).checkForeignObjects) })
 	})
 	tasks.Go(func() {

@@ -89,7 +89,6 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 	if err != nil || changed || !allLack || !peersLack || gap.Permanent {
 		return changed, err
 	}
-	f.options.Logger.Error("no store and no other copy has the entries", "shard", f.shard.GetNumber(), "first_sequence", after+1, "last_sequence", gap.Last.GetSequence())
 	return false, f.shard.MarkGapPermanent(ctx, gap)
 }
 
@@ -133,15 +132,12 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 	} else {
 		err = f.shard.Backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 	}
-	isSameGap := func(current history.Gap) bool {
-		return current.After.GetSequence() == gap.After.GetSequence() && current.Last.GetSequence() == gap.Last.GetSequence()
-	}
 	switch {
 	case errors.Is(err, history.ErrIncompleteRun):
 		return false, false, nil // The source truncated while it was read, and may still have later entries.
 	case !isSourceFailure(err):
 		return false, false, fmt.Errorf("backfill: first_sequence=%d source=%s: %w", request.GetFirstSequence(), source.name, err)
-	case !slices.ContainsFunc(f.shard.ListGaps(), isSameGap):
+	case !slices.ContainsFunc(f.shard.ListGaps(), gap.HasSameBounds):
 		f.options.Logger.Info("backfilled entries", "shard", f.shard.GetNumber(), "gap_first_sequence", request.GetFirstSequence(), "source", source.name)
 		return true, false, nil
 	case errors.Is(err, history.ErrFork) && !source.isPeer:
@@ -200,6 +196,8 @@ func (f *follower) buildImageIfDue(ctx context.Context) error {
 func (f *follower) checkForeignObjects(ctx context.Context) error {
 	return f.shard.CheckForeignObjects(ctx)
 }
+
+func (f *follower) retryLostObjects(ctx context.Context) error { return f.shard.RetryLostObjects(ctx) }
 
 func (f *follower) applyLegalHolds(ctx context.Context) error { return f.shard.ApplyLegalHolds(ctx) }
 

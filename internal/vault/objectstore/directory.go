@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,7 +115,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 		_ = file.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapFileError(object.Name, err))
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapReadError(object.Name, err))
 	}
 	return nil
 }
@@ -125,7 +124,7 @@ func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offs
 func (d *Directory) Stat(_ context.Context, object Object) (Object, int64, error) {
 	info, err := d.fs.Stat(path.Join(d.root, object.Name))
 	if err != nil {
-		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapFileError(object.Name, err))
+		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, d.mapReadError(object.Name, err))
 	}
 	if _, isKnown := d.knownObjects.Load(getTopDirectory(object.Name)); !isKnown {
 		d.recordObject(object.Name)
@@ -195,21 +194,24 @@ func (d *Directory) SetLegalHold(context.Context, Object, bool) error { return n
 
 // DeleteExpired implements Store.
 func (d *Directory) DeleteExpired(_ context.Context, object Object) error {
-	if err := d.mapFileError(object.Name, d.fs.Remove(path.Join(d.root, object.Name))); err != nil && !errors.Is(err, ErrNotFound) {
+	err := d.fs.Remove(path.Join(d.root, object.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = d.checkVolume(object.Name)
+	}
+	if err != nil {
 		return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
 
-func (d *Directory) mapFileError(name string, err error) error {
+func (d *Directory) mapReadError(name string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(d.checkVolume(name), ErrNotFound)
 	}
-	// A file system reports a wrong checksum as EBADMSG.
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	if errors.Is(err, ErrTruncated) {
+		return err
 	}
-	return err
+	return fmt.Errorf("%w: %w", ErrUnreadable, err)
 }
 
 // CreateDirectory creates directory and its parents, and makes their entries durable.

@@ -17,7 +17,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrTruncated is returned by ReadAt if the object ends before the requested range does.
 	ErrTruncated = errors.New("object is shorter than the requested range")
-	// ErrUnreadable is returned by ReadAt and Stat if the disk fails, which may concern the object alone or the whole volume.
+	// ErrUnreadable is returned by ReadAt and Stat if the read of an existing object fails, for whatever reason. That may
+	// concern the object alone or the whole store, and may be temporary.
 	ErrUnreadable = errors.New("object is unreadable")
 	// ErrLocked is returned by DeleteExpired while the back end still enforces the object's lock.
 	ErrLocked = errors.New("object is locked")
@@ -26,9 +27,13 @@ var (
 // Object identifies one version of a name. Names are slash-separated relative paths.
 type Object struct {
 	Name string
-	// Version is the value that Create returned. Empty selects the name's oldest version, so that later
-	// overwrites and delete markers never hide the original.
+	// Version is the value that Create returned, or empty. It is only a preference, because a copy of a bucket has
+	// other version IDs. The oldest version comes next, so that overwrites and delete markers never hide the original.
 	Version string
+	// IsAuthentic, if set, selects among several versions of at most MaxSize bytes. A name's only version is selected
+	// without it, so the caller must still verify what it reads.
+	IsAuthentic func(content []byte) bool
+	MaxSize     int64
 }
 
 // Source is a complete, synced local file that the caller never modifies again. The caller may remove it

@@ -19,11 +19,9 @@ const (
 	holdTag = "tessaly-legal-hold"
 	// codeBucketHasNoLock is the error code of GetObjectLockConfiguration for a bucket without Object Lock.
 	codeBucketHasNoLock = "ObjectLockConfigurationNotFoundError"
-	// codeHoldNeverSet is the error code of GetObjectLegalHold for an object that has never had a hold.
-	codeHoldNeverSet = "NoSuchObjectLockConfiguration"
-	// codeUnreadable is MinIO's error code for an object that it has too few intact parts of.
-	codeUnreadable = "SlowDownRead"
-	// maxEmptyBodies consecutive responses without a byte make an object unreadable.
+	// codeNeverSet is the error code for the legal hold or the lock of an object that has never had one.
+	codeNeverSet = "NoSuchObjectLockConfiguration"
+	// maxEmptyBodies consecutive responses without a byte end a read.
 	maxEmptyBodies = 3
 )
 
@@ -36,6 +34,7 @@ var errShortBody = errors.New("the response ended before its declared length")
 type S3 struct {
 	client         minio.Core
 	bucket, prefix string
+	versions       versionCache
 }
 
 // NewS3 returns a store for the keys under prefix. It writes nothing, and fails unless the bucket has Object Lock.
@@ -74,12 +73,13 @@ func (s *S3) Create(ctx context.Context, name string, source Source, retainUntil
 
 // ReadAt implements Store.
 func (s *S3) ReadAt(ctx context.Context, object Object, buffer []byte, offset int64) error {
-	object, err := s.resolveVersion(ctx, object)
-	if err != nil || len(buffer) == 0 {
-		return err
+	if len(buffer) == 0 {
+		return nil
 	}
-	if err := s.readRange(ctx, object, buffer, offset); err != nil {
-		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), s.mapVersionError(ctx, object, err))
+	if err := s.applyToVersion(ctx, object, func(object Object) error {
+		return classifyReadError(ctx, s.readRange(ctx, object, buffer, offset))
+	}); err != nil {
+		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), err)
 	}
 	return nil
 }
@@ -92,10 +92,7 @@ func (s *S3) readRange(ctx context.Context, object Object, buffer []byte, offset
 		if buffer, offset, emptyBodyCount = buffer[count:], offset+int64(count), emptyBodyCount+1; count > 0 {
 			emptyBodyCount = 0
 		}
-		switch isShort := errors.Is(err, errShortBody); {
-		case isShort && emptyBodyCount == maxEmptyBodies, minio.ToErrorResponse(err).Code == codeUnreadable:
-			return fmt.Errorf("%w: offset=%d: %w", ErrUnreadable, offset, err)
-		case !isShort:
+		if !errors.Is(err, errShortBody) || emptyBodyCount == maxEmptyBodies {
 			return err
 		}
 	}
@@ -121,26 +118,6 @@ func (s *S3) readBody(ctx context.Context, object Object, buffer []byte, offset 
 	return count, err
 }
 
-// Stat implements Store.
-func (s *S3) Stat(ctx context.Context, object Object) (resolved Object, size int64, err error) {
-	// A name's versions are listed newest first, before any longer name.
-	for version := range s.listVersions(ctx, object.Name, "") {
-		if version.Err != nil {
-			return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, version.Err)
-		} else if version.Key != s.prefix+object.Name {
-			break
-		}
-		if !version.IsDeleteMarker && (object.Version == "" || object.Version == version.VersionID) {
-			resolved, size = Object{Name: object.Name, Version: version.VersionID}, version.Size
-		}
-	}
-	// A cancelled listing ends without an error, and must not look like a missing object.
-	if resolved.Name == "" || ctx.Err() != nil {
-		return Object{}, 0, fmt.Errorf("stat object: name=%s: %w", object.Name, cmp.Or(ctx.Err(), ErrNotFound))
-	}
-	return resolved, size, nil
-}
-
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix, after string, visit func(name string) bool) error {
 	for version := range s.listVersions(ctx, prefix, after) {
@@ -156,20 +133,23 @@ func (s *S3) List(ctx context.Context, prefix, after string, visit func(name str
 	return ctx.Err()
 }
 
-// ExtendLock implements Store.
+// ExtendLock implements Store. A copied object may have no lock, or one in GOVERNANCE mode.
 func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error {
-	object, err := s.resolveVersion(ctx, object)
-	if err != nil {
-		return err
-	}
-	current, err := s.getLockTime(ctx, object)
-	if err == nil && current.Before(retainUntil) {
-		err = s.client.PutObjectRetention(ctx, s.bucket, s.prefix+object.Name, minio.PutObjectRetentionOptions{
-			Mode: new(minio.Compliance), RetainUntilDate: new(roundUpToSecond(retainUntil)), VersionID: object.Version,
+	if err := s.applyToVersion(ctx, object, func(object Object) error {
+		mode, lockTime, err := s.getLock(ctx, object)
+		if err != nil || mode == minio.Compliance && !lockTime.Before(retainUntil) {
+			return err
+		}
+		if lockTime.Before(retainUntil) {
+			lockTime = retainUntil
+		}
+		return s.client.PutObjectRetention(ctx, s.bucket, s.prefix+object.Name, minio.PutObjectRetentionOptions{
+			Mode: new(minio.Compliance), RetainUntilDate: new(roundUpToSecond(lockTime)), VersionID: object.Version,
+			// The server requires this flag, and its permission, even for a change to the stricter mode.
+			GovernanceBypass: mode == minio.Governance,
 		})
-	}
-	if err != nil {
-		return fmt.Errorf("extend lock: name=%s: %w", object.Name, s.mapVersionError(ctx, object, err))
+	}); err != nil {
+		return fmt.Errorf("extend lock: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
@@ -177,23 +157,19 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 // SetLegalHold implements Store. An object has one hold for all parties, so holdTag records that this one set it. The
 // tag is written before the hold and removed after it, which makes an interrupted call safe to repeat.
 func (s *S3) SetLegalHold(ctx context.Context, object Object, isHeld bool) error {
-	object, err := s.resolveVersion(ctx, object)
-	if err != nil {
-		return err
-	}
 	change := s.releaseLegalHold
 	if isHeld {
 		change = s.addLegalHold
 	}
-	if err := change(ctx, s.prefix+object.Name, object.Version); err != nil {
-		return fmt.Errorf("set legal hold: name=%s: %w", object.Name, s.mapVersionError(ctx, object, err))
+	if err := s.applyToVersion(ctx, object, func(object Object) error { return change(ctx, s.prefix+object.Name, object.Version) }); err != nil {
+		return fmt.Errorf("set legal hold: name=%s: %w", object.Name, err)
 	}
 	return nil
 }
 
 func (s *S3) addLegalHold(ctx context.Context, key, version string) error {
 	status, err := s.client.GetObjectLegalHold(ctx, s.bucket, key, minio.GetObjectLegalHoldOptions{VersionID: version})
-	if err != nil && minio.ToErrorResponse(err).Code != codeHoldNeverSet {
+	if err != nil && minio.ToErrorResponse(err).Code != codeNeverSet {
 		return err
 	} else if status != nil && *status == minio.LegalHoldEnabled {
 		return nil
@@ -227,33 +203,31 @@ func (s *S3) releaseLegalHold(ctx context.Context, key, version string) error {
 
 // DeleteExpired implements Store.
 func (s *S3) DeleteExpired(ctx context.Context, object Object) error {
-	object, err := s.resolveVersion(ctx, object)
+	// The deletion of a version ID that the bucket does not have succeeds.
+	resolved, _, err := s.Stat(ctx, object)
 	if err == nil {
-		err = s.mapVersionError(ctx, object, s.client.RemoveObject(ctx, s.bucket, s.prefix+object.Name, minio.RemoveObjectOptions{VersionID: object.Version}))
+		object = resolved
+		err = s.client.RemoveObject(ctx, s.bucket, s.prefix+object.Name, minio.RemoveObjectOptions{VersionID: object.Version})
 	}
 	if err == nil || errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	// Servers report a lock with the same codes as a missing permission.
-	if lockTime, lockErr := s.getLockTime(ctx, object); lockErr == nil && lockTime.After(time.Now()) {
+	if _, lockTime, lockErr := s.getLock(ctx, object); lockErr == nil && lockTime.After(time.Now()) {
 		err = ErrLocked
 	}
 	return fmt.Errorf("delete object: name=%s: %w", object.Name, err)
 }
 
-func (s *S3) getLockTime(ctx context.Context, object Object) (time.Time, error) {
-	_, lockTime, err := s.client.GetObjectRetention(ctx, s.bucket, s.prefix+object.Name, object.Version)
-	if lockTime == nil {
-		return time.Time{}, err
+// getLock returns zero values for a version without a lock.
+func (s *S3) getLock(ctx context.Context, object Object) (minio.RetentionMode, time.Time, error) {
+	mode, lockTime, err := s.client.GetObjectRetention(ctx, s.bucket, s.prefix+object.Name, object.Version)
+	if err != nil && minio.ToErrorResponse(err).Code != codeNeverSet {
+		return "", time.Time{}, err
+	} else if mode == nil || lockTime == nil {
+		return "", time.Time{}, nil
 	}
-	return *lockTime, err
-}
-
-func (s *S3) resolveVersion(ctx context.Context, object Object) (_ Object, err error) {
-	if object.Version == "" {
-		object, _, err = s.Stat(ctx, object)
-	}
-	return object, err
+	return *mode, *lockTime, nil
 }
 
 func (s *S3) listVersions(ctx context.Context, prefix, after string) iter.Seq[minio.ObjectInfo] {
@@ -262,16 +236,6 @@ func (s *S3) listVersions(ctx context.Context, prefix, after string) iter.Seq[mi
 		options.StartAfter = s.prefix + after
 	}
 	return s.client.ListObjectsIter(ctx, s.bucket, options)
-}
-
-// mapVersionError is mapS3Error for a request that addresses a version. It returns ErrNotFound only if a listing
-// confirms it, because the client reports any 404 without an XML body, such as a proxy's, as NoSuchKey.
-func (s *S3) mapVersionError(ctx context.Context, object Object, err error) error {
-	if code := minio.ToErrorResponse(err).Code; code != minio.NoSuchKey && code != minio.NoSuchVersion {
-		return mapS3Error(err)
-	}
-	_, _, statErr := s.Stat(ctx, object)
-	return cmp.Or(statErr, fmt.Errorf("version=%s is listed, but the request returned: %w", object.Version, err))
 }
 
 func mapS3Error(err error) error {

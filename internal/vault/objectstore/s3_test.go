@@ -90,6 +90,31 @@ func TestS3(t *testing.T) {
 		}
 	})
 
+	t.Run("CopyWithAnotherVersionIDIsLockedAndDeleted", func(t *testing.T) {
+		bucket := server.CreateBucket(t)
+		store, err := objectstore.NewS3(t.Context(), server.Client, bucket, "")
+		require.NoError(t, err)
+		// The first ID has MinIO's format, and the second Amazon's.
+		for _, signedVersion := range []string{"6f1c4a52-1d0e-4c57-9f0b-0c2a7e5d3b11", "3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrH"} {
+			object := objectstore.Object{Name: signedVersion, Version: signedVersion}
+			copyObject := func(options minio.PutObjectOptions) {
+				_, err := server.Client.PutObject(t.Context(), bucket, object.Name, strings.NewReader("content"), 7, options)
+				require.NoError(t, err)
+			}
+			copyObject(minio.PutObjectOptions{})
+			require.NoError(t, store.ReadAt(t.Context(), object, make([]byte, 7), 0))
+			require.NoError(t, store.DeleteExpired(t.Context(), object))
+			require.ErrorIs(t, store.ReadAt(t.Context(), object, make([]byte, 7), 0), objectstore.ErrNotFound)
+
+			copyObject(minio.PutObjectOptions{Mode: minio.Governance, RetainUntilDate: time.Now().Add(2 * time.Hour), SendContentMd5: true})
+			require.NoError(t, store.ExtendLock(t.Context(), object, time.Now().Add(time.Hour)))
+			mode, lockTime, err := server.Client.GetObjectRetention(t.Context(), bucket, object.Name, "")
+			require.NoError(t, err)
+			require.Equal(t, minio.Compliance, *mode)
+			require.Greater(t, time.Until(*lockTime), time.Hour)
+		}
+	})
+
 	t.Run("LockBindsRoot", func(t *testing.T) {
 		bucket, retainUntil := server.CreateBucket(t), time.Now().Add(time.Hour)
 		store, err := objectstore.NewS3(t.Context(), server.Client, bucket, "")

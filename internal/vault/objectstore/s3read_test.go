@@ -20,6 +20,9 @@ func readThroughShortBodies(t *testing.T, content string, computeEnd func(offset
 		if request.URL.Query().Has("object-lock") {
 			_, _ = fmt.Fprint(writer, "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
 			return
+		} else if request.URL.Query().Has("versions") {
+			_, _ = fmt.Fprint(writer, "<ListVersionsResult><Version><Key>object</Key><VersionId>1</VersionId></Version></ListVersionsResult>")
+			return
 		}
 		var offset int
 		_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &offset)
