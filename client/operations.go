@@ -24,6 +24,8 @@ type preparedOperation struct {
 	message *tessalyv1.Operation
 	// secret and tokenID identify the token that the operation issues, if any.
 	secret, tokenID string
+	// lifetimeSeconds is set with secret.
+	lifetimeSeconds uint32
 }
 
 // CreateAccount creates an account under a name that is not in use.
@@ -141,8 +143,9 @@ func prepareToken(slot token.Slot, ttl time.Duration, tokenID string) (preparedO
 	case tokenID != "":
 		return preparedOperation{tokenID: tokenID}, validateTokenID(tokenID)
 	}
-	secret, id := token.Generate(slot, token.ExpiryAt(time.Now().Add(cmp.Or(ttl, DefaultTTL))))
-	return preparedOperation{secret: secret, tokenID: id.String()}, nil
+	ttl = cmp.Or(ttl, DefaultTTL)
+	secret, id := token.Generate(slot, token.ExpiryAt(time.Now().Add(ttl)))
+	return preparedOperation{secret: secret, tokenID: id.String(), lifetimeSeconds: uint32(ttl / time.Second)}, nil
 }
 
 // validateTokenID keeps a secret that was passed in place of an ID from leaving the process.
@@ -205,7 +208,7 @@ func (o RevokeAccount) prepare() (preparedOperation, error) {
 func (o IssueToken) prepare() (preparedOperation, error) {
 	prepared, err := prepareToken(token.SlotOf(o.Account), o.TTL, o.TokenID)
 	prepared.message = &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{
-		Account: o.Account, TokenId: prepared.tokenID, Scopes: o.Scopes, Audiences: o.Audiences,
+		Account: o.Account, TokenId: prepared.tokenID, LifetimeSeconds: prepared.lifetimeSeconds, Scopes: o.Scopes, Audiences: o.Audiences,
 		Document: o.Document, RevocationsPerMinute: o.RevocationsPerMinute, WriteBytesPerMinute: o.WriteBytesPerMinute,
 	}}}
 	return prepared, cmp.Or(err, validateTokenScopes(o.Scopes))
@@ -226,7 +229,7 @@ func (o RotateToken) prepare() (preparedOperation, error) {
 	}
 	prepared, err := prepareToken(id.Slot(), o.TTL, o.NewTokenID)
 	prepared.message = &tessalyv1.Operation{Kind: &tessalyv1.Operation_RotateToken{
-		RotateToken: &tessalyv1.RotateTokenRequest{TokenId: o.TokenID, NewTokenId: prepared.tokenID},
+		RotateToken: &tessalyv1.RotateTokenRequest{TokenId: o.TokenID, NewTokenId: prepared.tokenID, LifetimeSeconds: prepared.lifetimeSeconds},
 	}}
 	return prepared, err
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -61,11 +60,7 @@ func (c *Client) fillLifetime(ctx context.Context, operation Operation, newIDs m
 		failure.Message = "read the old token's lifetime, because the rotation has no TTL: " + failure.Message
 		return nil, failure
 	}
-	if failure != nil && !newIDs[rotation.TokenID] {
-		rotation.NewTokenID = registry.BuildUnusableID(id).String()
-		return rotation, nil
-	}
-	rotation.TTL = cmp.Or(record.GetRotationTtl().AsDuration(), registry.ComputeReplacementLifetime(id, record, time.Now(), 0))
+	rotation.TTL, rotation.NewTokenID = registry.PlanReplacement(id, record, newIDs[rotation.TokenID], time.Now(), 0)
 	return rotation, nil
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -54,10 +55,11 @@ func (c *writeCall) fillRotationLifetimes(rotations []*tessalyv1.RotateTokenRequ
 				return nil //nolint:nilerr // PrepareOperation reports it.
 			}
 			times, err := g.readTokenTimes(groupContext, principal, id)
-			if err == nil || newIDs[rotation.GetTokenId()] {
-				rotation.Ttl = durationpb.New(registry.ComputeReplacementLifetime(id, times, g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime()))
-			} else {
-				rotation.NewTokenId = registry.BuildUnusableID(id).String()
+			var ttl time.Duration
+			ttl, rotation.NewTokenId = registry.PlanReplacement(
+				id, times, newIDs[rotation.GetTokenId()], g.readWriteTime(), g.options.Topology.GetMaxTokenLifetime())
+			if ttl > 0 {
+				rotation.Ttl = durationpb.New(ttl)
 			}
 			return ignoreTokenRejection(err)
 		})

@@ -934,9 +934,12 @@ type IssueTokenRequest struct {
 	// The limit on the bytes that an admin token's writes add to the history. Zero selects the default.
 	WriteBytesPerMinute uint64 `protobuf:"varint,9,opt,name=write_bytes_per_minute,json=writeBytesPerMinute,proto3" json:"write_bytes_per_minute,omitempty"`
 	// Replaces scopes, where an empty list, such as an empty intersection, grants every scope. Here it is refused.
-	ScopeSubset   *ScopeList `protobuf:"bytes,10,opt,name=scope_subset,json=scopeSubset,proto3" json:"scope_subset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScopeSubset *ScopeList `protobuf:"bytes,10,opt,name=scope_subset,json=scopeSubset,proto3" json:"scope_subset,omitempty"`
+	// With token_id: the lifetime from which the client computed its expiry, which a rotation keeps by default. Without
+	// it, that is the time from the commit to the expiry.
+	LifetimeSeconds uint32 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -1039,6 +1042,13 @@ func (x *IssueTokenRequest) GetScopeSubset() *ScopeList {
 	return nil
 }
 
+func (x *IssueTokenRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
 type RotateTokenRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1046,10 +1056,12 @@ type RotateTokenRequest struct {
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// ttl and new_token_id are as ttl and token_id in IssueTokenRequest. Without either, the new token has the
 	// lifetime with which the old one was issued or imported, up to store.max_token_lifetime.
-	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	NewTokenId    string               `protobuf:"bytes,4,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ttl        *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	NewTokenId string               `protobuf:"bytes,4,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
+	// As in IssueTokenRequest.
+	LifetimeSeconds uint32 `protobuf:"varint,5,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RotateTokenRequest) Reset() {
@@ -1108,6 +1120,13 @@ func (x *RotateTokenRequest) GetNewTokenId() string {
 		return x.NewTokenId
 	}
 	return ""
+}
+
+func (x *RotateTokenRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
 }
 
 type UpdateTokenRequest struct {
@@ -2973,7 +2992,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RevokeAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x8b\x03\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb6\x03\n" +
 	"\x11IssueTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2986,14 +3005,16 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x16revocations_per_minute\x18\b \x01(\rR\x14revocationsPerMinute\x123\n" +
 	"\x16write_bytes_per_minute\x18\t \x01(\x04R\x13writeBytesPerMinute\x128\n" +
 	"\fscope_subset\x18\n" +
-	" \x01(\v2\x15.tessaly.v1.ScopeListR\vscopeSubset\"\x9d\x01\n" +
+	" \x01(\v2\x15.tessaly.v1.ScopeListR\vscopeSubset\x12)\n" +
+	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\"\xc8\x01\n" +
 	"\x12RotateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12+\n" +
 	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12 \n" +
 	"\fnew_token_id\x18\x04 \x01(\tR\n" +
-	"newTokenId\"\xcd\x01\n" +
+	"newTokenId\x12)\n" +
+	"\x10lifetime_seconds\x18\x05 \x01(\rR\x0flifetimeSeconds\"\xcd\x01\n" +
 	"\x12UpdateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +

@@ -657,6 +657,11 @@ func (m *IssueTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LifetimeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeSeconds))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ScopeSubset != nil {
 		size, err := m.ScopeSubset.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -765,6 +770,11 @@ func (m *RotateTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LifetimeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeSeconds))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.NewTokenId) > 0 {
 		i -= len(m.NewTokenId)
@@ -2835,6 +2845,9 @@ func (m *IssueTokenRequest) SizeVT() (n int) {
 		l = m.ScopeSubset.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LifetimeSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifetimeSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2860,6 +2873,9 @@ func (m *RotateTokenRequest) SizeVT() (n int) {
 	l = len(m.NewTokenId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LifetimeSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifetimeSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5600,6 +5616,25 @@ func (m *IssueTokenRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeSeconds", wireType)
+			}
+			m.LifetimeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5783,6 +5818,25 @@ func (m *RotateTokenRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NewTokenId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeSeconds", wireType)
+			}
+			m.LifetimeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11850,6 +11904,25 @@ func (m *IssueTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeSeconds", wireType)
+			}
+			m.LifetimeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12045,6 +12118,25 @@ func (m *RotateTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NewTokenId = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeSeconds", wireType)
+			}
+			m.LifetimeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -138,6 +139,8 @@ func (r *recordReader) getToken(idText string) error {
 	ownerFacts := r.collectOwnerFacts(record.account, record.uid, r.getAccountRow(record.account))
 	if message := r.appendToken(ownerFacts, record); !r.request.GetOmitsDocument() {
 		message.Document, _ = r.getValue(record.buildKey(logentry.KindTokenDocument))
+	} else if seconds := record.row.GetLifetimeSeconds(); seconds != 0 {
+		message.RotationTtl = &durationpb.Duration{Seconds: int64(seconds)}
 	}
 	return nil
 }

@@ -310,7 +310,7 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	}
 	a.putRow(key, &logentry.TokenRow{
 		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),
-		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(),
+		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(), LifetimeSeconds: target.GetLifetimeSeconds(),
 		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
 	})
 	if len(action.GetDocument()) > 0 {

@@ -5,10 +5,32 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
+
+// PlanReplacement completes a rotation that names neither a ttl nor a new ID, with one of the two. record is the old token's, or
+// nil if that was not found. Whoever generates the new token calls it, because the ID contains the expiry.
+func PlanReplacement(
+	id token.ID, record *tessalyv1.Token, isIssuedByBatch bool, now time.Time, maxLifetime time.Duration,
+) (ttl time.Duration, newTokenID string) {
+	if record == nil && !isIssuedByBatch {
+		return 0, BuildUnusableID(id).String()
+	}
+	return ComputeReplacementLifetime(id, record, now, maxLifetime), ""
+}
+
+// selectStoredLifetime returns logentry.TokenRow.lifetime_seconds. A store that is not upgraded would copy that to a replacement
+// with another lifetime.
+func (e *evaluator) selectStoredLifetime(ttl *durationpb.Duration, lifetimeSeconds uint32) uint32 {
+	if e.UpgradeError != nil {
+		return 0
+	}
+	return cmp.Or(uint32(ttl.GetSeconds()), lifetimeSeconds)
+}
 
 // ComputeReplacementLifetime returns the lifetime with which the token was issued, up to maxLifetime unless that is zero, for a
 // rotation that names none. record is nil if the token was not found. The rotation then succeeds only if the same batch issues
@@ -21,6 +43,8 @@ func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.T
 	}
 	// The expiry was rounded up. Without the truncation, each rotation would add up to a second.
 	lifetime := max(id.Expiry().Time().Sub(createTime).Truncate(time.Second), time.Second)
+	// The requested lifetime is longer by the latency of its write, which each rotation would lose.
+	lifetime = cmp.Or(record.GetRotationTtl().AsDuration(), lifetime)
 	// Unlike an issuance, an import has no limit on the lifetime. A token that was not found may have been imported.
 	if record.GetImported() || record == nil && maxLifetime == 0 {
 		lifetime = min(lifetime, defaultLimit)

@@ -34,6 +34,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	}
 	e.checkIssuanceHolds(name, account)
 	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
+	row.LifetimeSeconds = e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
 		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
@@ -176,7 +177,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
-	old.row.Imported = false
+	old.row.Imported, old.row.LifetimeSeconds = false, e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
 }
