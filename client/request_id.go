@@ -103,12 +103,9 @@ func (c *Client) identifyWrite(options []WriteOption, hasSuppliedToken bool, ope
 		if identity.isRepeat = earlier.mayHaveArrived; identity.isRepeat && needsSamePrincipal {
 			identity.adminToken = earlier.adminToken
 		}
-	} else if identity.isRepeat = isGenerated; identity.isRepeat && needsSamePrincipal {
-		if tag := requestid.GetTag(identity.requestID); tag != "" && tag != computeCredentialTag(identity.adminToken) {
-			return identity, &Error{
-				Reason: ReasonUnavailable, RequestID: identity.requestID,
-				Message: "not sent, because the write began with another admin token, whose ID ends with " + tag + "; repeat it with that token, or read the record",
-			}
+	} else if identity.isRepeat = isGenerated; identity.isRepeat {
+		if err := requestid.CheckCredential(identity.requestID, computeCredentialTag(identity.adminToken), operations...); err != nil {
+			return identity, &Error{Reason: ReasonUnavailable, RequestID: identity.requestID, Message: "not sent, because " + err.Error()}
 		}
 	}
 	identity.mayHaveArrived = identity.isRepeat

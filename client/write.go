@@ -216,6 +216,8 @@ func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (Wr
 			failure.cause = s.rejection
 		}
 		failure.Reason, failure.Message = ReasonUnavailable, "the repeat was refused, which says nothing about the first call: "+failure.Message
+	} else if identity.isSupplied && failure.isRefusal() && !s.hasUnknownAttempt {
+		failure.Message += fmt.Sprintf("; this call changed nothing, but any earlier one with request_id=%q may have committed", identity.requestID)
 	}
 	if s.hasUnknownAttempt && failure.Reason != ReasonUnavailable && (s.lacksRequestID || !failure.isRecorded()) {
 		failure.Reason, failure.Message = ReasonUnavailable, "an attempt got no answer, and another was rejected: "+failure.Message

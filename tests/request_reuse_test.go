@@ -2,12 +2,15 @@ package tests
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
@@ -89,4 +92,30 @@ func TestReusedRequestIDDoesNotLiftTheLimitOnLifetimes(t *testing.T) {
 		return c.operator.WriteBatch(c.ctx, batch, client.WithRequestID("used"))
 	})
 	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(results[1].Err))
+}
+
+// The next run of a job and a repeat after a renewal send the same bytes, so neither is executed or acknowledged.
+func TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	firstToken := c.createAccountWithToken("admin", "tessaly:revoke").Token
+	renewedToken := c.commitWrite(client.IssueToken{Account: "admin", Scopes: []string{"tessaly:revoke"}}).Token
+	admin, revocation := c.openAdminClient("a1", firstToken), client.RevokeAccountTokens{Account: ledgerAccount}
+	service := tessalyv1.NewRegistryServiceClient(c.dialGateway("b1"))
+	ctx := metadata.AppendToOutgoingContext(c.ctx, "authorization", "Bearer "+renewedToken)
+	for requestID, expectedError := range map[string]string{
+		"step-1": "committed an identical request", c.generateUnsentRequestID(admin, revocation): "began with another admin token",
+	} {
+		_, err := c.writeWithRequestID(admin, requestID, revocation)
+		require.NoError(t, err)
+		secret := c.commitWrite(client.IssueToken{Account: ledgerAccount}).Token
+		c.waitUntil(func() error {
+			_, err := service.RevokeAccountTokens(ctx, &tessalyv1.RevokeAccountTokensRequest{RequestId: requestID, Account: ledgerAccount})
+			if require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err)); strings.Contains(err.Error(), expectedError) {
+				return nil
+			}
+			return err
+		})
+		c.requireValid(secret)
+	}
 }

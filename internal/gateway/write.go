@@ -77,8 +77,8 @@ type writeCall struct {
 	// isCharged is set once the revocations have been charged, except for unpaid.
 	isCharged bool
 	unpaid    revocationCharge
-	// hasSuppliedID is false if the gateway generated the request ID, and hasChosenID also if the Go client did, for this request.
-	hasSuppliedID, hasChosenID bool
+	// hasSuppliedID is false if the gateway generated the request ID.
+	hasSuppliedID bool
 	// resolutionErr is set if matchEarlierResolution may have missed an earlier attempt.
 	resolutionErr error
 	// filledRotations has the rotations whose caller named no lifetime, and so expects a secret.
@@ -175,6 +175,9 @@ func (c *writeCall) classifyRequest() (err error) {
 		c.hasSuppliedID, c.hasChosenID = true, !requestid.IsGeneratedFor(c.requestID, c.operations...)
 		if !c.hasChosenID {
 			c.tokenGenerationTime = requestid.GetTime(c.requestID)
+			if err := requestid.CheckCredential(c.requestID, c.principal.GetName(), c.operations...); err != nil {
+				return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)
+			}
 		} else if requestid.IsGeneratedForOthers(c.requestID, c.operations...) {
 			return registry.NewRequestIDReusedError(c.requestID)
 		}
@@ -288,7 +291,9 @@ type writeSender struct {
 	withdrawalHash uint64
 	// tokenGenerationTime and attemptNonce are those of nodepb.WriteRequest.
 	tokenGenerationTime int64
-	attemptNonce        uint64
+	// hasChosenID is false if the gateway or the Go client generated the request ID for this request.
+	hasChosenID  bool
+	attemptNonce uint64
 }
 
 func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {

@@ -72,6 +72,8 @@ func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
 		UnresolvedSecrets:      s.unresolvedSecrets,
 		Operations:             p.operations,
 		ArrivalTime:            s.arrival.computeTime(p.shard.number),
+		KnownCommitTime:        s.arrival.commitTimes.getTime(p.shard.number),
+		HasChosenId:            s.hasChosenID,
 		ArrivalTopologyVersion: s.arrival.computeTopologyVersion(),
 		TokenGenerationTime:    s.tokenGenerationTime,
 		AttemptNonce:           s.attemptNonce,

@@ -151,9 +151,14 @@ type WriteRequest struct {
 	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
 	// Identifies the gateway's call of a prefix revocation. The shard stores it with the result, so a repeat learns which call has
 	// committed the part. Zero until every node is upgraded.
-	AttemptNonce  uint64 `protobuf:"fixed64,35,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AttemptNonce uint64 `protobuf:"fixed64,35,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	// The caller chose request_id, so it may repeat the request with another admin token.
+	HasChosenId bool `protobuf:"varint,40,opt,name=has_chosen_id,json=hasChosenId,proto3" json:"has_chosen_id,omitempty"`
+	// The shard's last commit time that the gateway knew at arrival_time, or zero. If the commit time would exceed it by more than
+	// registry.MaxKnownCommitAge, the call fails with DEADLINE_EXCEEDED.
+	KnownCommitTime int64 `protobuf:"fixed64,41,opt,name=known_commit_time,json=knownCommitTime,proto3" json:"known_commit_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -280,6 +285,20 @@ func (x *WriteRequest) GetTokenGenerationTime() int64 {
 func (x *WriteRequest) GetAttemptNonce() uint64 {
 	if x != nil {
 		return x.AttemptNonce
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetHasChosenId() bool {
+	if x != nil {
+		return x.HasChosenId
+	}
+	return false
+}
+
+func (x *WriteRequest) GetKnownCommitTime() int64 {
+	if x != nil {
+		return x.KnownCommitTime
 	}
 	return 0
 }
@@ -613,7 +632,7 @@ type ReadRequest struct {
 	MaxResponseSize uint64 `protobuf:"varint,10,opt,name=max_response_size,json=maxResponseSize,proto3" json:"max_response_size,omitempty"`
 	// A listing ends with the first record that takes its rows to this size. Zero is unlimited.
 	MaxListSize uint64 `protobuf:"varint,11,opt,name=max_list_size,json=maxListSize,proto3" json:"max_list_size,omitempty"`
-	// get_token returns no document.
+	// get_token returns no document, and the stored lifetime as rotation_ttl.
 	OmitsDocument bool `protobuf:"varint,12,opt,name=omits_document,json=omitsDocument,proto3" json:"omits_document,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3005,7 +3024,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
-	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\x87\x05\n" +
+	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\xd7\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -3024,7 +3043,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x18arrival_topology_version\x18\x0f \x01(\x04R\x16arrivalTopologyVersion\x12-\n" +
 	"\x12unresolved_secrets\x18\x14 \x01(\fR\x11unresolvedSecrets\x122\n" +
 	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\x12#\n" +
-	"\rattempt_nonce\x18# \x01(\x06R\fattemptNonce\"G\n" +
+	"\rattempt_nonce\x18# \x01(\x06R\fattemptNonce\x12\"\n" +
+	"\rhas_chosen_id\x18( \x01(\bR\vhasChosenId\x12*\n" +
+	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +

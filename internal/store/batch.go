@@ -60,7 +60,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{Results: slices.Repeat([]*tessalyv1.WriteResult{reused}, len(part.GetOperations())), NeedsNoEntry: true}, nil
 				}
 				// The shard may have forgotten an earlier attempt. A gateway does not repeat a call after this code.
-				if err := registry.CheckWriteDelay(request.GetArrivalTime(), environment.CommitTime); err != nil {
+				if err := registry.CheckArrival(request, environment.CommitTime); err != nil {
 					return registry.Outcome{}, status.Errorf(codes.DeadlineExceeded, "the write reached its gateway too long ago: %v", err)
 				}
 				// After a backward step of the clocks, such an arrival time would pass that check for as long as the step.
@@ -124,6 +124,7 @@ func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Ope
 		part := &nodepb.WriteRequest{
 			Shard: request.GetShard(), Principal: request.GetPrincipal(), RequestId: request.GetRequestId(),
 			Fingerprint: request.GetFingerprint(), Operations: operations, FirstAttempt: request.GetFirstAttempt(), ArrivalTime: request.GetArrivalTime(),
+			HasChosenId:         request.GetHasChosenId(),
 			UnresolvedSecrets:   request.GetUnresolvedSecrets(),
 			TokenGenerationTime: request.GetTokenGenerationTime(),
 		}

@@ -48,7 +48,7 @@ const (
 // A write has three outcomes. OK means committed. UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED and
 // INTERNAL mean unknown: repeat the call with the same request_id. So does RESOURCE_EXHAUSTED without
 // an ErrorInfo, which can be a reset stream, unless it is for the request's size. Every other code
-// means rejected, and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an
+// means that this call changed nothing. Errors carry a google.rpc.ErrorInfo whose reason is an
 // ErrorReason name without its ERROR_REASON_ prefix.
 type RegistryServiceClient interface {
 	CreateAccount(ctx context.Context, in *CreateAccountRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -287,7 +287,7 @@ func (c *registryServiceClient) ListTokens(ctx context.Context, in *ListTokensRe
 // A write has three outcomes. OK means committed. UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED and
 // INTERNAL mean unknown: repeat the call with the same request_id. So does RESOURCE_EXHAUSTED without
 // an ErrorInfo, which can be a reset stream, unless it is for the request's size. Every other code
-// means rejected, and nothing changed. Errors carry a google.rpc.ErrorInfo whose reason is an
+// means that this call changed nothing. Errors carry a google.rpc.ErrorInfo whose reason is an
 // ErrorReason name without its ERROR_REASON_ prefix.
 type RegistryServiceServer interface {
 	CreateAccount(context.Context, *CreateAccountRequest) (*WriteResult, error)

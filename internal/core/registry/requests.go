@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func MarkReusedRequestIDs(reader Reader, commitTime int64, lookups []*nodepb.Req
 
 // NewRequestIDReusedError rejects a request whose ID another request has used.
 func NewRequestIDReusedError(requestID string) error {
-	return apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request", requestID)
+	return apierror.New(reasonRequestIDReused, "request_id=%q was already used for a different request, which may have committed", requestID)
 }
 
 // evaluateOnce evaluates the operations that no earlier attempt has decided, and stores their results. Rejections are stored
@@ -79,7 +80,8 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 	retained := e.getRequestBuckets()
 	key, row := e.findRequestRow(retained, e.CommitTime, request.GetPrincipal().GetName(), request.GetRequestId())
 	repeat, err := e.findRepeat(retained, request, row, laterParts)
-	if err != nil {
+	accountKey, accountErr := e.checkAccountRequest(retained, request)
+	if err = cmp.Or(err, accountErr); err != nil {
 		results, rejection := allocateResults(len(request.GetOperations())), apierror.ToProto(err)
 		for _, result := range results {
 			result.Error = rejection
@@ -98,6 +100,7 @@ func (e *evaluator) evaluateOnce(request *nodepb.WriteRequest, laterParts []*nod
 	}
 	if outcome.NeedsNoEntry = !needsRow; needsRow {
 		e.putRow(key, row)
+		e.recordAccountRequest(accountKey, request, outcome.Results)
 		e.retainRequestBucket(retained, computeBucket(e.CommitTime, requestBucketWidth))
 	}
 	return outcome

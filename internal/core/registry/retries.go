@@ -3,6 +3,8 @@ package registry
 import (
 	"fmt"
 	"time"
+
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // A write takes effect once because its last attempt is evaluated while the shard remembers the request ID, or not
@@ -26,4 +28,17 @@ func CheckWriteDelay(startTime, endTime int64) error {
 		return nil
 	}
 	return fmt.Errorf("delay=%s, expected at most %s", time.Unix(0, endTime).Sub(time.Unix(0, startTime)).Round(time.Millisecond), MaxWriteDelay)
+}
+
+// MaxKnownCommitAge bounds how far a shard has advanced beyond what a gateway knew of it when a write arrived. It is below
+// RequestRetention, and above the lag of any gateway that is of use.
+const MaxKnownCommitAge = 5 * time.Minute
+
+// CheckArrival returns an error if the shard may have forgotten another attempt of the request by commitTime. The arrival time alone
+// misses an attempt that was held for as long as the clocks have stepped back. Commit times never step back.
+func CheckArrival(request *nodepb.WriteRequest, commitTime int64) error {
+	if known := request.GetKnownCommitTime(); known != 0 && time.Duration(commitTime-known) > MaxKnownCommitAge {
+		return fmt.Errorf("known_commit_time is %s old, expected at most %s", time.Duration(commitTime-known).Round(time.Second), MaxKnownCommitAge)
+	}
+	return CheckWriteDelay(request.GetArrivalTime(), commitTime)
 }

@@ -113,6 +113,14 @@ func CheckTag(requestID string, operations ...*tessalyv1.Operation) error {
 	return nil
 }
 
+// CheckCredential fails if credentialID does not end with the tag of a result of AddTag. No shard would recognize the repeat.
+func CheckCredential(requestID, credentialID string, operations ...*tessalyv1.Operation) error {
+	if tag := GetTag(requestID); !strings.HasSuffix(credentialID, tag) && NeedsDeduplication(operations...) {
+		return fmt.Errorf("the write began with another admin token, whose ID ends with %s; repeat it with that token, or read the record", tag)
+	}
+	return nil
+}
+
 // NeedsDeduplication is false if each operation revokes one token, which is idempotent.
 func NeedsDeduplication(operations ...*tessalyv1.Operation) bool {
 	return slices.ContainsFunc(operations, func(operation *tessalyv1.Operation) bool { return operation.GetRevokeToken() == nil })
