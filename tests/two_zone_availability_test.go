@@ -3,7 +3,6 @@ package tests
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -226,21 +225,29 @@ func TestVoterThatMissedTheBootstrapServesWithOnePeer(t *testing.T) {
 	c.requireValid(subject.Token)
 }
 
-// To a1's first machine and b1, this is a restart of two processes while c1 is down, after which they must serve.
-func TestFirstMachineOfATrustedCopyResumesNoAbandonedHistory(t *testing.T) {
+// With its mark, a1's first machine and b1 would see a restart of two processes while c1 is down, after which they must serve.
+func TestTrustingAMovedDiskNeedsItsFormerHostStopped(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)
 	c.waitUntilSafeToStopAZone()
-	require.NoError(t, errors.Join(c.KillNodes("a1", "b1"), c.SaveData("a1")))
-	runtimeDirectory, firstRuntime := filepath.Join(provision.Directory(c.Directory()).NodeDirectory("a1"), "runtime"), t.TempDir()
-	require.NoError(t, errors.Join(os.CopyFS(firstRuntime, os.DirFS(runtimeDirectory)), c.ClearRuntimeDirectory("a1")))
+	hostFile := filepath.Join(c.getNode("a1").DataDirectory, "host")
+	require.FileExists(t, hostFile)
+	require.NoError(t, errors.Join(c.KillNodes("a1", "b1"), os.WriteFile(hostFile, []byte("first-machine"), 0o600)))
+	require.NoError(t, errors.Join(c.SaveData("a1"), c.ClearRuntimeDirectory("a1")))
 	c.startNodes("a1")
-	c.trustOneShard()
+	c.waitUntil(func() error {
+		output, err := c.liveRunner.buildCommand("--yes", "cluster", "trust-disk", "--witness-stopped").CombinedOutput()
+		return expectTrue(err != nil && strings.Contains(string(output), `"a1":"first-machine"`), "output=%s, expected a refusal", output)
+	})
+	c.trustOneShard("--former-hosts-stopped")
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.waitUntil(func() error {
+		host, err := os.ReadFile(hostFile)
+		return errors.Join(err, expectTrue(string(host) != "first-machine", "host=%s, expected this machine", host))
+	})
 
-	require.NoError(t, errors.Join(c.KillNodes("a1", "c1"), c.RestoreData("a1")))
-	require.NoError(t, exec.CommandContext(c.ctx, "cp", "-R", firstRuntime+"/.", runtimeDirectory+"/").Run())
+	require.NoError(t, errors.Join(c.KillNodes("a1", "c1"), c.RestoreData("a1"), c.ClearRuntimeDirectory("a1")))
 	c.startNodes("a1", "b1")
-	isValid := c.pollForCheckResult("b1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 3*refusalTimeout)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.False(t, isValid, "a revoked token is valid") })
+	c.waitUntilListening("a1", "b1")
+	c.requireNeverValid("b1", subject.Token)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type trustDiskOutput struct {
 	VaultUnknown     bool                 `json:"vault_unknown"`
 	Problems         []string             `json:"problems"`
 	WitnessRefusal   string               `json:"witness_refusal,omitempty"`
+	FormerHosts      map[string]string    `json:"former_hosts,omitempty"`
 }
 
 type trustedShardOutput struct {
@@ -43,7 +45,9 @@ func newTrustDiskCommand(app *application) *cobra.Command {
 		Long: `After a reboot, a store votes only once enough other voters have confirmed that its disk is not an older copy. If they
 are down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
 stores, or all. A disk may be an older copy after all, so the shards are quarantined until the absent voters return without
-further writes, or until 'tessaly recovery accept'. Writes and revocations work meanwhile.`,
+further writes, or until 'tessaly recovery accept'. Writes and revocations work meanwhile.
+
+First power off or reboot any machine from which a trusted disk was copied or moved.`,
 		Example: `  tessaly cluster trust-disk --dry-run
   tessaly cluster trust-disk --yes`,
 		RunE: func(command *cobra.Command, names []string) error {
@@ -56,6 +60,8 @@ further writes, or until 'tessaly recovery accept'. Writes and revocations work 
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
 	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
+	command.Flags().BoolVar(&request.FormerHostsStopped, "former-hosts-stopped", false,
+		"continue with disks that were last verified on other machines, which you have powered off or rebooted")
 	addWitnessFlag(command, &request.WitnessStopped)
 	return command
 }
@@ -92,7 +98,8 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 	if plan.VaultUnknown && len(plan.Shards) > 0 && !request.WithoutVault {
 		return errors.New("no vault copy has reported to these stores, so an older disk could go unnoticed; nothing changed. Start a copy, or pass --without-vault")
 	}
-	if err := app.confirm(ctx, "%sStart a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
+	if err := app.confirm(ctx, "%sAny machine that a disk was copied from must be powered off or rebooted. "+
+		"Start a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
 		describeRequiredStops(plan.UnreachableNodes), len(result.Shards), result.countContradicted()); err != nil {
 		return err
 	}
@@ -130,7 +137,7 @@ func planTrust(ctx context.Context, cluster tessalyv1.ClusterServiceClient, requ
 func newTrustDiskOutput(response *tessalyv1.ForceVerificationResponse, isStarted bool) trustDiskOutput {
 	return trustDiskOutput{
 		Started: isStarted, Groups: append([]uint32{}, response.Groups...), UnreachableNodes: replaceNil(response.UnreachableNodes), VaultUnknown: response.VaultUnknown,
-		Problems: replaceNil(response.Problems), WitnessRefusal: response.WitnessRefusal,
+		Problems: replaceNil(response.Problems), WitnessRefusal: response.WitnessRefusal, FormerHosts: response.FormerHosts,
 		Shards: convertAll(response.Shards, func(shard *tessalyv1.TrustedShard) trustedShardOutput {
 			return trustedShardOutput{shard.Shard, shard.Source, replaceNil(shard.ContradictedBy), shard.AwaitsVault}
 		}),
@@ -166,6 +173,10 @@ func (o trustDiskOutput) printText(output io.Writer) {
 		fields = append(fields, field{"stays down", problem})
 	}
 	if !o.Started {
+		for _, name := range slices.Sorted(maps.Keys(o.FormerHosts)) {
+			fields = append(fields, field{"next", fmt.Sprintf("power off or reboot %q, the former host of %s, and pass --former-hosts-stopped",
+				o.FormerHosts[name], name)})
+		}
 		fields = append(fields, field{"next", describeStepAfterDryRun(o.WitnessRefusal)})
 	} else {
 		if o.awaitsVault() {

@@ -18,6 +18,7 @@ import (
 const (
 	lockFileName     = "lock"
 	ownerFileName    = "owner.json"
+	hostFileName     = "host"
 	topologyFileName = "topology"
 	metadataFileName = "metadata-applied"
 

@@ -229,7 +229,7 @@ func (n *node) createPlacement() {
 func (n *node) createRecovery() {
 	options := recovery.Options{
 		Self: n.self, Store: n.store, ExpectsVault: n.config.Vault.Expected, MetadataFile: n.directory.locate(metadataFileName),
-		AuthorizeOperator: n.authorizeOperator, Placement: n.placement,
+		HostFile: n.directory.locate(hostFileName), AuthorizeOperator: n.authorizeOperator, Placement: n.placement,
 		Credentials: n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Logger: n.logger,
 	}
 	if n.gateway != nil {

@@ -92,6 +92,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	}
 	front.start("placement", n.placement.Run)
 	front.tasks.Go(func() { n.recovery.Run(front.ctx) })
+	front.tasks.Go(func() { n.recovery.RecordHost(front.ctx) })
 	front.tasks.Go(func() { n.logReadiness(front.ctx) })
 	front.tasks.Go(func() { drainer.run(front.ctx) })
 	if n.gateway != nil {

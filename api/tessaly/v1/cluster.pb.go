@@ -1413,8 +1413,10 @@ type ForceVerificationRequest struct {
 	// The topology_version of the plan that the operator saw. The call skips each group that has had a recovery since,
 	// so a repeat starts no second epoch.
 	PlanTopologyVersion *uint64 `protobuf:"varint,8,opt,name=plan_topology_version,json=planTopologyVersion,proto3,oneof" json:"plan_topology_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The operator has powered off or rebooted each of the response's former_hosts.
+	FormerHostsStopped bool `protobuf:"varint,9,opt,name=former_hosts_stopped,json=formerHostsStopped,proto3" json:"former_hosts_stopped,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ForceVerificationRequest) Reset() {
@@ -1503,6 +1505,13 @@ func (x *ForceVerificationRequest) GetPlanTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *ForceVerificationRequest) GetFormerHostsStopped() bool {
+	if x != nil {
+		return x.FormerHostsStopped
+	}
+	return false
+}
+
 type ForceVerificationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups that waited. Group 0 is the metadata group, and shard s is group s+1.
@@ -1517,8 +1526,10 @@ type ForceVerificationResponse struct {
 	TopologyVersion *uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
 	// With validate_only: the error that the same call would return without it, because an unreachable store may hold a seal.
 	WitnessRefusal string `protobuf:"bytes,7,opt,name=witness_refusal,json=witnessRefusal,proto3" json:"witness_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each store whose disk was last verified on another machine, that machine's host name.
+	FormerHosts   map[string]string `protobuf:"bytes,8,rep,name=former_hosts,json=formerHosts,proto3" json:"former_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForceVerificationResponse) Reset() {
@@ -1598,6 +1609,13 @@ func (x *ForceVerificationResponse) GetWitnessRefusal() string {
 		return x.WitnessRefusal
 	}
 	return ""
+}
+
+func (x *ForceVerificationResponse) GetFormerHosts() map[string]string {
+	if x != nil {
+		return x.FormerHosts
+	}
+	return nil
 }
 
 type TrustedShard struct {
@@ -1788,7 +1806,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x17SetVotersPerZoneRequest\x12&\n" +
 	"\x0fvoters_per_zone\x18\x01 \x01(\rR\rvotersPerZone\"E\n" +
 	"\x18ChangeMembershipResponse\x12)\n" +
-	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\xd3\x02\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"\x85\x03\n" +
 	"\x18ForceVerificationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
@@ -1800,8 +1818,9 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"all_stores\x18\x05 \x01(\bR\tallStores\x12#\n" +
 	"\rwithout_vault\x18\x06 \x01(\bR\fwithoutVault\x12'\n" +
 	"\x0fwitness_stopped\x18\a \x01(\bR\x0ewitnessStopped\x127\n" +
-	"\x15plan_topology_version\x18\b \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01B\x18\n" +
-	"\x16_plan_topology_version\"\xc1\x02\n" +
+	"\x15plan_topology_version\x18\b \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01\x120\n" +
+	"\x14former_hosts_stopped\x18\t \x01(\bR\x12formerHostsStoppedB\x18\n" +
+	"\x16_plan_topology_version\"\xdc\x03\n" +
 	"\x19ForceVerificationResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x120\n" +
 	"\x06shards\x18\x02 \x03(\v2\x18.tessaly.v1.TrustedShardR\x06shards\x12+\n" +
@@ -1809,7 +1828,11 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\rvault_unknown\x18\x04 \x01(\bR\fvaultUnknown\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12.\n" +
 	"\x10topology_version\x18\x06 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01\x12'\n" +
-	"\x0fwitness_refusal\x18\a \x01(\tR\x0ewitnessRefusalB\x13\n" +
+	"\x0fwitness_refusal\x18\a \x01(\tR\x0ewitnessRefusal\x12Y\n" +
+	"\fformer_hosts\x18\b \x03(\v26.tessaly.v1.ForceVerificationResponse.FormerHostsEntryR\vformerHosts\x1a>\n" +
+	"\x10FormerHostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x13\n" +
 	"\x11_topology_version\"\x88\x01\n" +
 	"\fTrustedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1840,7 +1863,7 @@ func file_api_tessaly_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_v1_cluster_proto_rawDescData
 }
 
-var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_tessaly_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*ListEndpointsRequest)(nil),      // 0: tessaly.v1.ListEndpointsRequest
 	(*ListEndpointsResponse)(nil),     // 1: tessaly.v1.ListEndpointsResponse
@@ -1865,6 +1888,7 @@ var file_api_tessaly_v1_cluster_proto_goTypes = []any{
 	(*ForceVerificationRequest)(nil),  // 20: tessaly.v1.ForceVerificationRequest
 	(*ForceVerificationResponse)(nil), // 21: tessaly.v1.ForceVerificationResponse
 	(*TrustedShard)(nil),              // 22: tessaly.v1.TrustedShard
+	nil,                               // 23: tessaly.v1.ForceVerificationResponse.FormerHostsEntry
 }
 var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tessaly.v1.ListEndpointsResponse.endpoints:type_name -> tessaly.v1.Endpoint
@@ -1877,29 +1901,30 @@ var file_api_tessaly_v1_cluster_proto_depIdxs = []int32{
 	11, // 7: tessaly.v1.NodeStatus.store:type_name -> tessaly.v1.StoreStatus
 	12, // 8: tessaly.v1.StoreStatus.replicas:type_name -> tessaly.v1.ReplicaStatus
 	22, // 9: tessaly.v1.ForceVerificationResponse.shards:type_name -> tessaly.v1.TrustedShard
-	0,  // 10: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
-	3,  // 11: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	4,  // 12: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
-	13, // 13: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
-	15, // 14: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
-	16, // 15: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
-	17, // 16: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
-	18, // 17: tessaly.v1.ClusterService.SetVotersPerZone:input_type -> tessaly.v1.SetVotersPerZoneRequest
-	20, // 18: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
-	1,  // 19: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
-	8,  // 20: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	5,  // 21: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
-	14, // 22: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
-	19, // 23: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	19, // 24: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	19, // 25: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
-	19, // 26: tessaly.v1.ClusterService.SetVotersPerZone:output_type -> tessaly.v1.ChangeMembershipResponse
-	21, // 27: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 10: tessaly.v1.ForceVerificationResponse.former_hosts:type_name -> tessaly.v1.ForceVerificationResponse.FormerHostsEntry
+	0,  // 11: tessaly.v1.ClusterService.ListEndpoints:input_type -> tessaly.v1.ListEndpointsRequest
+	3,  // 12: tessaly.v1.ClusterService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	4,  // 13: tessaly.v1.ClusterService.GetClusterStatus:input_type -> tessaly.v1.GetClusterStatusRequest
+	13, // 14: tessaly.v1.ClusterService.Bootstrap:input_type -> tessaly.v1.BootstrapRequest
+	15, // 15: tessaly.v1.ClusterService.AddNode:input_type -> tessaly.v1.AddNodeRequest
+	16, // 16: tessaly.v1.ClusterService.DrainNode:input_type -> tessaly.v1.DrainNodeRequest
+	17, // 17: tessaly.v1.ClusterService.RemoveNode:input_type -> tessaly.v1.RemoveNodeRequest
+	18, // 18: tessaly.v1.ClusterService.SetVotersPerZone:input_type -> tessaly.v1.SetVotersPerZoneRequest
+	20, // 19: tessaly.v1.ClusterService.ForceVerification:input_type -> tessaly.v1.ForceVerificationRequest
+	1,  // 20: tessaly.v1.ClusterService.ListEndpoints:output_type -> tessaly.v1.ListEndpointsResponse
+	8,  // 21: tessaly.v1.ClusterService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	5,  // 22: tessaly.v1.ClusterService.GetClusterStatus:output_type -> tessaly.v1.ClusterStatus
+	14, // 23: tessaly.v1.ClusterService.Bootstrap:output_type -> tessaly.v1.BootstrapResponse
+	19, // 24: tessaly.v1.ClusterService.AddNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 25: tessaly.v1.ClusterService.DrainNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 26: tessaly.v1.ClusterService.RemoveNode:output_type -> tessaly.v1.ChangeMembershipResponse
+	19, // 27: tessaly.v1.ClusterService.SetVotersPerZone:output_type -> tessaly.v1.ChangeMembershipResponse
+	21, // 28: tessaly.v1.ClusterService.ForceVerification:output_type -> tessaly.v1.ForceVerificationResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_cluster_proto_init() }
@@ -1915,7 +1940,7 @@ func file_api_tessaly_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_cluster_proto_rawDesc), len(file_api_tessaly_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,11 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		}
 	}
 	if options.Store != nil {
+		formerHost, err := s.manager.findFormerHost()
+		if err != nil {
+			return nil, apierror.New(reasonUnavailable, "read former host: %v", err)
+		}
+		response.FormerHost = formerHost
 		// A seed relies on a store with its topology version to acknowledge nothing more of an earlier epoch.
 		for group, placed := range placement.ListGroups(current) {
 			s.manager.retireReplica(uint32(group), placed)

@@ -53,6 +53,8 @@ type Options struct {
 	ListGatewayPositions func() map[uint32]*logentry.Position
 	// MetadataFile is the path that placement.OpenMetadataState gets.
 	MetadataFile string
+	// HostFile is the path, in the data directory, that names the machine on which the store was last verified.
+	HostFile string
 	// AuthorizeOperator fails unless the caller has an operator certificate.
 	AuthorizeOperator func(ctx context.Context) (pki.Identity, error)
 

@@ -82,7 +82,7 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	if err := m.requirePossibleWitnesses(a, response.Groups); err != nil && !request.WitnessStopped {
 		witnessErr, response.WitnessRefusal = err, err.Error()
 	}
-	if request.ValidateOnly {
+	if response.FormerHosts = a.answers.listFormerHosts(response.Groups); request.ValidateOnly {
 		return response, nil
 	}
 	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
@@ -90,6 +90,9 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 	}
 	if witnessErr != nil {
 		return nil, witnessErr
+	}
+	if len(response.FormerHosts) > 0 && !request.FormerHostsStopped {
+		return nil, newFormerHostsError(response.FormerHosts)
 	}
 	return response, m.startEpoch(ctx, a, next, "operator", operator, "trusted", response.String())
 }
