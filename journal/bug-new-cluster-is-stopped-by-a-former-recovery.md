@@ -1,5 +1,7 @@
 # A cluster that was bootstrapped again is stopped by the former one's recovery
 
+This fix was [deleted later](fork-needs-a-recovery.md).
+
 **Found by** an independent model-run test of [the evidence of a later history](bug-later-history-is-ignored.md).
 
 **Symptom.** Against the documentation, empty stores were bootstrapped beside the vault of a cluster that had once been recovered. `vault epoch open` exited with 0, and checks and writes stayed refused. The second release serves after the same steps.

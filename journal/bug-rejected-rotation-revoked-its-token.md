@@ -1,5 +1,7 @@
 # A rejected rotation revoked its token
 
+The merge of replacements below was [deleted later](merge-only-adds-revocations.md).
+
 **Found by.** An independent model-run test of the recovery fixes. [The merge](bug-returned-machine-kept-its-revocations.md) had introduced it.
 
 **How it showed.** Only the leader had logged a rotation when the power failed. After `trust-disk` on the other two, its repeat was rejected because of the quarantine. The third store returned, and the token was revoked.
