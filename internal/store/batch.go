@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -41,13 +42,15 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 	}
 	parts := splitRequest(request, chunks)
 	tasks, diskUse := make([]Task, len(parts)), classifyWriteDiskUse(request, priority)
+	// The history has the caller's ID for every attempt of a prefix revocation.
+	callerRequestID, _, _ := strings.Cut(request.GetRequestId(), " ")
 	for index, part := range parts {
 		byteCount := part.SizeVT()
 		tasks[index] = Task{
 			Priority:           priority,
 			Principal:          request.GetPrincipal().GetName(),
 			TokenGroup:         computeTokenGroup(request.GetPrincipal()),
-			RequestID:          request.GetRequestId(),
+			RequestID:          callerRequestID,
 			ObservedCommitTime: request.GetObservedCommitTime(),
 			ByteCount:          byteCount + len(part.GetOperations())*operationOverheadBytes,
 			DiskUse:            diskUse,
@@ -86,6 +89,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
 				environment.UpgradeError = topology.RequireUpgraded(s.options.Topology.Get())
 				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil
+				environment.AttemptNonce = request.GetAttemptNonce()
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
 				if errors.Is(err, registry.ErrIssuanceHeld) {
 					return registry.Outcome{}, status.Error(codes.Unavailable, err.Error())
