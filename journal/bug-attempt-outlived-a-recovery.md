@@ -27,7 +27,7 @@ IDs with a random UUID. An independent model-run test then had a second `revoke-
 ## Backward clock steps
 
 While commit times are ahead of the clocks they stand still, so no request ID expires. The danger is a time from *before* the step, which passes the checks of the delay for as long as the step. A leader now refuses an arrival time that is over a minute ahead.
-An attempt that a gateway holds for the length of the step, to within a minute, still passes (`TestAttemptThatIsHeldForTheLengthOfABackwardStepTakesEffectOnce`, expected to fail). A caller's attempt time from before the step is that of a fast clock, and protects that much less. A gateway also forgets a commit time that a recovery has lost, which would otherwise have all its writes refused.
+An attempt that a gateway holds for the length of the step, to within a minute, still passes (`TestAttemptThatIsHeldForTheLengthOfABackwardStepTakesEffectOnce`, [fixed later](request-ids-per-shard.md)). A caller's attempt time from before the step is that of a fast clock, and protects that much less. A gateway also forgets a commit time that a recovery has lost, which would otherwise have all its writes refused.
 
 **Tests.** `TestWriteFromBeforeABackwardClockStepIsNotEvaluated` and `TestArrivalTimeForgetsCommitTimesThatARecoveryLost`. Neither runs on processes, where a request ID takes 16 minutes to expire.
 

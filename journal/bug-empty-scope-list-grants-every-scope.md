@@ -15,6 +15,6 @@ request that is longer than its shortest encoding, so the others cost one comput
 An `optional` field would change its type in the Go stubs, so programs that set it would no longer compile. A second field would protect only the programs that are rewritten to use it.
 The Go client has the same choice: `UpdateAccount{ExpectedRevision: 0}` is the same value as the documented unconditional `UpdateAccount{}`, and only a pointer would separate them.
 
-**Tests.** `TestEmptyScopeListIsNotSent` and `TestEncodedZeroRevisionIsRefused`. Both failed before their fixes. `TestZeroValuesFromAGeneratedStubAreRefused` is marked as expected to fail.
+**Tests.** `TestEmptyScopeListIsNotSent` and `TestEncodedZeroRevisionIsRefused`. Both failed before their fixes. [Second fields](fields-with-presence.md) were added later.
 
 **Cost.** A program that passed an empty list for all scopes must pass nil.

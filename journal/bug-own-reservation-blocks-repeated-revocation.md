@@ -1,5 +1,7 @@
 # A repeated revocation by secret was blocked by its own reservation
 
+The reservation and its tests [were later deleted](request-ids-per-shard.md).
+
 **Found by** an independent model-run test of the clients.
 
 **Symptom.** A gateway crashed during the revocation of a secret, which was then imported. The repeat got "request_id is in use by a different request" for two minutes, while the token was valid.

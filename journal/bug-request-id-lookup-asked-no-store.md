@@ -1,5 +1,7 @@
 # A reused request ID was executed after a pause of one gateway
 
+The reservation and its tests [were later deleted](request-ids-per-shard.md).
+
 **Found by** an independent model-run test of the core.
 
 **Symptom.** A gateway was paused for 1.3 s. A different request with a used `request_id` then committed on another shard, and an exact repeat of the first got `REQUEST_ID_REUSED`.

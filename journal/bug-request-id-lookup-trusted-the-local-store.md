@@ -1,5 +1,7 @@
 # A reused request ID was executed after a pause of a node that is gateway and store
 
+The reservation and its tests [were later deleted](request-ids-per-shard.md).
+
 **Found by** an independent model-run test of the core.
 
 **Symptom.** One node was paused for about 1.5 s, while another acknowledged a write. A different request with that `request_id` then committed through the resumed node: 10 to 19 of 40 on processes.

@@ -1,5 +1,7 @@
 # A reused request ID was executed on other shards
 
+The reservation and its tests [were later deleted](request-ids-per-shard.md).
+
 **Found by** an independent model-run test of the write semantics.
 
 **Symptom.** One request ID created an account, and then revoked other accounts instead of giving `REQUEST_ID_REUSED`. A prefix revocation with it applied on all shards but
