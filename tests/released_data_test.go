@@ -28,6 +28,8 @@ import (
 const (
 	// releaseDirectory has one archive for each release. TestGenerateReleasedData writes them.
 	releaseDirectory = "testdata/releases"
+	// lastReleaseArchive is the only archive whose images are checked.
+	lastReleaseArchive = "e4225d2.tar.zst"
 	// releasedDataFile is the description in an archive. The other files are the nodes' data directories and keyrings.
 	releasedDataFile = "description.json"
 	// releasedPrefix starts every account name in an archive.
@@ -86,7 +88,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		job := c.runner.runRestoreCommand(exitSuccess, "status", data.ApprovedJob.ID, "--wait")
 		c.model.applyRestore(data.ApprovedJob.Prefix, data.ApprovedJob.TargetTime, job.CloseTime)
 		c.requireModelledContent("after the upgrade", gateways...)
-		job = c.runner.runRestoreCommand(exitSuccess, "approve", data.UnapprovedJob.ID, "--wait", "--yes")
+		job = c.runner.runRestoreCommand(exitSuccess, "approve", data.UnapprovedJob.ID, "--wait", "--yes", "--allow-unchecked-image")
 		c.model.applyRestore(data.UnapprovedJob.Prefix, data.UnapprovedJob.TargetTime, job.CloseTime)
 		c.requireModelledContent("after the approval of the open job", c.operator)
 
@@ -105,6 +107,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		c.waitForArchive(job.CloseTime)
 		c.requireReleasedVaultStatus(data)
 		c.requireEverySecond(data.Intervals)
+		c.requireUnverifiedHistory(archive != lastReleaseArchive)
 		c.runVaultCommand(exitSuccess, "verify")
 
 		// Whatever the upgrade has migrated, or written next to the old formats, must open too.
@@ -189,6 +192,7 @@ func readArchive(t *testing.T, archive string) map[string][]byte {
 type releasedCopyStatus struct {
 	Copy                string               `json:"copy"`
 	RestorableIntervals []restorableInterval `json:"restorable_intervals"`
+	UnverifiedIntervals []restorableInterval `json:"unverified_intervals"`
 	Alarms              []alarmReport        `json:"alarms"`
 	Shards              []vaultPolicy        `json:"shards"`
 }
@@ -217,6 +221,28 @@ func (c *modelCluster) requireReleasedVaultStatus(data *releasedData) {
 	}
 }
 
+// requireUnverifiedHistory checks whether the history after the archive's recovery is reported as unverified. If it is, a restore
+// must refuse it by default, and accept the history since the upgrade.
+func (c *modelCluster) requireUnverifiedHistory(isExpected bool) {
+	statuses := c.listCopyStatuses()
+	for _, status := range statuses {
+		require.Equal(c.t, isExpected, len(status.UnverifiedIntervals) > 0, "copy=%s", status.Copy)
+	}
+	planRestore := func(target time.Time) (string, error) {
+		output, err := c.vaultRunner.buildCommand("restore", "plan", "--prefix", releasedPrefix, "--to", formatTime(target)).CombinedOutput()
+		return string(output), err
+	}
+	for _, interval := range statuses[0].UnverifiedIntervals {
+		output, err := planRestore(interval.Start.Add(interval.End.Sub(interval.Start) / 2))
+		require.Error(c.t, err, output)
+		require.Contains(c.t, output, "--allow-unchecked-image")
+	}
+	c.waitUntil(func() error {
+		output, err := planRestore(time.Now())
+		return expectTrue(err == nil, "output=%s", output)
+	})
+}
+
 // requireEverySecond compares each copy's plan for every second of intervals with the model. It then restores to that
 // second, unless the model expects no change.
 func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
@@ -243,7 +269,7 @@ func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
 		specification := client.Restore{Range: client.KeyRange{Prefix: releasedPrefix}, TargetTime: instant}.BuildSpecification()
 		for name, restores := range copies {
 			plan, err := callUntilAnswered(c.testCluster, func() (*vaultv1.RestorePlan, error) {
-				return restores.PlanRestore(c.ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
+				return restores.PlanRestore(c.ctx, &vaultv1.PlanRestoreRequest{Specification: specification, AllowUncheckedImage: true})
 			})
 			require.NoError(c.t, err, "copy=%s, target_time=%s", name, formatTime(instant))
 			report := plan.GetChanges()
@@ -252,7 +278,7 @@ func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
 				"copy=%s, target_time=%s: accounts to recreate, revert and remove", name, formatTime(instant))
 		}
 		if len(changes) > 0 {
-			c.restoreModelled(releasedPrefix, instant)
+			c.model.applyRestore(releasedPrefix, instant, c.restorePrefix(releasedPrefix, instant, "--allow-unchecked-image").CloseTime)
 			c.requireModelledContent("after the restore to "+formatTime(instant), c.operator)
 		}
 	}

@@ -51,7 +51,7 @@ recovery that you know of. It needs only the vault profile. If it is interrupted
 		},
 	}
 	registerCopyFlag(command, &copyName)
-	command.Flags().BoolVar(&allowsUncheckedImage, "allow-unchecked-image", false, "send a state even if it rests on an earlier release's image that the copy has not checked")
+	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	return command
 }
 

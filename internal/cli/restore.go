@@ -50,7 +50,7 @@ func setRestoreAction(app *application, command *cobra.Command, authority restor
 }
 
 func newRestorePlanCommand(app *application) *cobra.Command {
-	var listsAccounts bool
+	var listsAccounts, allowsUncheckedImage bool
 	command := &cobra.Command{
 		Use:   "plan " + restoreUsage,
 		Short: "Show what a restore would change",
@@ -59,7 +59,9 @@ func newRestorePlanCommand(app *application) *cobra.Command {
   tessaly restore plan --all --to 2027-01-07T14:30:00Z --changed-by client:cleanup --list-accounts`,
 	}
 	command.Flags().BoolVar(&listsAccounts, "list-accounts", false, "list every account that regains access")
+	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		s.allowsUncheckedImage = allowsUncheckedImage
 		_, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification(), ListAllRegrantedAccounts: listsAccounts})
 		if err != nil {
 			return err
@@ -94,7 +96,7 @@ approves it. Writes from now on take precedence over the restore.`,
 }
 
 func newRestoreApproveCommand(app *application) *cobra.Command {
-	var waits, allowsMissingCopies bool
+	var waits, allowsMissingCopies, allowsUncheckedImage bool
 	command := &cobra.Command{
 		Use:   "approve JOB",
 		Short: "Approve an open restore job, which the vault then applies",
@@ -104,7 +106,7 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRestoreSession(vaultAuthority, func(s *restoreSession) error {
-				s.allowsMissingCopies = allowsMissingCopies
+				s.allowsMissingCopies, s.allowsUncheckedImage = allowsMissingCopies, allowsUncheckedImage
 				if err := s.reviewAndApprove(command.Context(), args[0]); err != nil {
 					return err
 				}
@@ -114,7 +116,12 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 	}
 	registerWaitFlag(command, &waits)
 	registerMissingCopiesFlag(command, &allowsMissingCopies)
+	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	return command
+}
+
+func registerUncheckedImageFlag(command *cobra.Command, allowsUncheckedImage *bool) {
+	command.Flags().BoolVar(allowsUncheckedImage, "allow-unchecked-image", false, "accept unverified history, which rests on an earlier release's image and may be wrong")
 }
 
 func registerMissingCopiesFlag(command *cobra.Command, allowsMissingCopies *bool) {
@@ -145,7 +152,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 }
 
 func newRestoreRunCommand(app *application) *cobra.Command {
-	var allowsMissingCopies bool
+	var allowsMissingCopies, allowsUncheckedImage bool
 	command := &cobra.Command{
 		Use:   "run " + restoreUsage,
 		Short: "Plan, open and approve a restore, and wait for it",
@@ -158,10 +165,11 @@ during the restore.`,
   tessaly restore run --start a --end m --to '2027-01-07 15:30:00+01:00' --yes --json`,
 	}
 	setRestoreAction(app, command, bothAuthorities, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
-		s.allowsMissingCopies = allowsMissingCopies
+		s.allowsMissingCopies, s.allowsUncheckedImage = allowsMissingCopies, allowsUncheckedImage
 		return s.runRestore(ctx, restore)
 	})
 	registerMissingCopiesFlag(command, &allowsMissingCopies)
+	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	return command
 }
 

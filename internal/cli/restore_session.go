@@ -40,6 +40,8 @@ type restoreSession struct {
 	vault *vaultClient
 	// allowsMissingCopies approves a job without the revocations of the copies that do not send them.
 	allowsMissingCopies bool
+	// allowsUncheckedImage plans and approves a restore from unverified history.
+	allowsUncheckedImage bool
 }
 
 // runRestoreSession opens the clients of authority for the duration of run.
@@ -136,6 +138,7 @@ func (s *restoreSession) planRestore(ctx context.Context, specification *tessaly
 // reviewRestore returns a plan, and what an operator is shown of it. It asks one copy after another, because a plan is
 // costly and the copies' histories can differ. A plan takes as long as its range is large, so --timeout does not apply.
 func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (plan *vaultv1.RestorePlan, output *restorePlanOutput, err error) {
+	request.AllowUncheckedImage = s.allowsUncheckedImage
 	var source *vaultClient
 	for index := 0; index < len(s.vault.copies) && (plan == nil || plan.GetStaleSince() != nil); index++ {
 		result := callRestoreCopies(ctx, s.selectCopy(index), vaultv1.RestoreServiceClient.PlanRestore, request)[0]
@@ -173,7 +176,10 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 		// Only one copy applies each shard, and another may have archived more before a recovery. As for a plan,
 		// --timeout does not apply.
 		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
-			&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true, AllowMissingCopies: s.allowsMissingCopies}) {
+			&vaultv1.ApproveRestoreRequest{
+				JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true,
+				AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
+			}) {
 			if result.err != nil && plan.GetNeedsEveryCopy() && !s.allowsMissingCopies {
 				return newMissingCopyError(result.err)
 			} else if result.err != nil {
@@ -184,7 +190,10 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
 	defer cancel()
 	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
-		&vaultv1.ApproveRestoreRequest{JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(), AllowMissingCopies: s.allowsMissingCopies})
+		&vaultv1.ApproveRestoreRequest{
+			JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(),
+			AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
+		})
 	var errs []error
 	for _, result := range results {
 		if result.err != nil {

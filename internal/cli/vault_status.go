@@ -34,6 +34,7 @@ type vaultCopyOutput struct {
 	LagSeconds          *float64              `json:"lag_seconds"`
 	Gaps                []vaultGapOutput      `json:"gaps"`
 	RestorableIntervals []vaultIntervalOutput `json:"restorable_intervals"`
+	UnverifiedIntervals []vaultIntervalOutput `json:"unverified_intervals"`
 	Alarms              []vaultAlarmOutput    `json:"alarms"`
 	Shards              []vaultShardOutput    `json:"shards"`
 }
@@ -74,6 +75,7 @@ type vaultShardOutput struct {
 	LateEntryCount   uint64    `json:"late_entry_count"`
 	// RestorableIntervals can start earlier than the copy's, which are those that all shards share.
 	RestorableIntervals []vaultIntervalOutput `json:"restorable_intervals"`
+	UnverifiedIntervals []vaultIntervalOutput `json:"unverified_intervals"`
 }
 
 func newVaultStatusCommand(app *application) *cobra.Command {
@@ -155,6 +157,7 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 		Copy: cmp.Or(status.GetCopy(), result.copyName), Error: formatError(result.err), ClusterID: status.GetClusterId(), ShardCount: status.GetShardCount(),
 		ArchivedThrough: convertTimestamp(status.GetArchivedThrough()), Gaps: convertAll(status.GetGaps(), newVaultGapOutput),
 		RestorableIntervals: convertAll(status.GetRestorableIntervals(), newVaultIntervalOutput),
+		UnverifiedIntervals: convertAll(status.GetUnverifiedIntervals(), newVaultIntervalOutput),
 		Alarms: convertAll(status.GetAlarms(), func(alarm *vaultv1.Alarm) vaultAlarmOutput {
 			return vaultAlarmOutput{Type: formatEnum(alarm.GetType(), "ALARM_TYPE_"), Node: alarm.GetNode(), Shard: alarm.Shard, Message: alarm.GetMessage()}
 		}),
@@ -165,6 +168,7 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 				RetentionDays: shard.GetRetention().AsDuration().Hours() / hoursPerDay, LegalHolds: append([]string{}, shard.GetLegalHolds()...),
 				FutureEntryCount: shard.GetFutureEntryCount(), LateEntryCount: shard.GetLateEntryCount(),
 				RestorableIntervals: convertAll(shard.GetRestorableIntervals(), newVaultIntervalOutput),
+				UnverifiedIntervals: convertAll(shard.GetUnverifiedIntervals(), newVaultIntervalOutput),
 			}
 		}),
 	}
@@ -196,6 +200,9 @@ func (o vaultStatusOutput) print(output io.Writer) {
 	}
 	for _, interval := range o.RestorableIntervals {
 		fields = append(fields, field{"restorable", fmt.Sprintf("%s to %s", interval.Start, interval.End)})
+	}
+	for _, interval := range o.UnverifiedIntervals {
+		fields = append(fields, field{"unverified", fmt.Sprintf("%s to %s", interval.Start, interval.End)})
 	}
 	printFields(output, append(fields, field{"gaps", strconv.Itoa(len(o.Gaps))})...)
 	printVaultGaps(output, o.Gaps)

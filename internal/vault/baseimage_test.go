@@ -16,10 +16,8 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/keyring"
-	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -51,12 +49,6 @@ func (h *harness) writeFirstImage(name string, extraRows []*logentry.Row) {
 	h.cluster.Truncate(0)
 }
 
-// writeImportedBase is writeFirstImage, signed as an earlier release signed the images that it took from another copy.
-func (h *harness) writeImportedBase(name string, extraRows ...*logentry.Row) {
-	h.writeFirstImage(name, extraRows)
-	h.editFirstImage(name, func(image *vaultpb.Image) { image.Checked = false })
-}
-
 // writeUncheckedBase is writeFirstImage, signed as an earlier release signed the images that it built.
 func (h *harness) writeUncheckedBase(name string, extraRows ...*logentry.Row) {
 	h.writeFirstImage(name, extraRows)
@@ -78,200 +70,77 @@ func (h *harness) editFirstImage(name string, edit func(*vaultpb.Image)) {
 	require.NoError(h, os.WriteFile(path, append([]byte{1}, encoded...), 0o600))
 }
 
-func (h *harness) waitUntilImagesAreChecked(name string) {
-	h.waitUntil(name, func(t assert.TestingT, _ *vaultv1.GetStatusResponse) {
-		h.clock.Advance(100 * time.Millisecond)
-		manifest, _ := h.readNewestManifest(name)
-		assert.Len(t, manifest.GetState().GetImages(), 2)
-		for _, image := range manifest.GetState().GetImages() {
-			assert.False(t, retention.NeedsCheck(image))
-		}
-	})
-}
-
 var wrongRow = &logentry.Row{Key: plantedKey, Value: []byte{1}}
 
-func TestWrongImageWhoseEarlierHistoryIsGoneIsNotRead(t *testing.T) {
-	for _, names := range [][]string{{"a1"}, {"a1", "b1"}, {"a1", "b1", "c1"}} {
-		t.Run(fmt.Sprint("copy_count=", len(names)), func(t *testing.T) {
-			h := prepareHarness(t, testShardCount, names...)
-			h.write(40)
-			h.writeUncheckedBase("a1", wrongRow)
-			for _, name := range names[1:] {
-				h.writeUncheckedBase(name)
-			}
-			h.write(10)
-			for _, step := range []func(string){h.start, h.waitUntilImagesAreChecked, h.requireArchivedStates} {
-				for _, name := range names {
-					step(name)
-				}
-			}
-		})
-	}
-}
-
-func TestRightImageOfTheOnlyCopyStays(t *testing.T) {
-	h := prepareHarness(t, testShardCount, "a1")
-	h.write(40)
-	h.writeUncheckedBase("a1")
-	h.write(10)
-	h.start("a1")
-	h.waitUntilImagesAreChecked("a1")
-	require.True(t, h.openFirstShard("a1").IsRestorable(40))
-}
-
-// startWithOverwrittenWrongRow gives the first node a wrong row at sequence 40, which the stores' state cannot show.
-func startWithOverwrittenWrongRow(t *testing.T, names ...string) *harness {
-	h := prepareHarness(t, testShardCount, names...)
-	h.write(40)
-	h.writeUncheckedBase(names[0], wrongRow)
-	for _, name := range names[1:] {
-		h.writeUncheckedBase(name)
-	}
-	h.addMutation(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: plantedKey})
-	for _, name := range names {
-		h.start(name)
-	}
-	return h
-}
-
 // planRestore plans a restore to the commit time of shard 0's entry at sequence.
-func (h *harness) planRestore(name string, sequence uint64) error {
-	specification := &tessalyv1.RestoreSpecification{Range: &tessalyv1.KeyRange{Prefix: "unused/"}, TargetTime: timestamppb.New(time.Unix(0, h.getCommitTime(0, sequence)))}
-	_, err := vaultv1.NewRestoreServiceClient(h.connections[name]).PlanRestore(h.Context(), &vaultv1.PlanRestoreRequest{Specification: specification})
+func (h *harness) planRestore(name string, sequence uint64, request *vaultv1.PlanRestoreRequest) error {
+	request.Specification = &tessalyv1.RestoreSpecification{
+		Range: &tessalyv1.KeyRange{Prefix: "unused/"}, TargetTime: timestamppb.New(time.Unix(0, h.getCommitTime(0, sequence))),
+	}
+	_, err := vaultv1.NewRestoreServiceClient(h.connections[name]).PlanRestore(h.Context(), request)
 	return err
 }
 
-func (h *harness) waitUntilPlanSucceeds(name string, sequence uint64) {
-	h.waitUntil(name, func(t assert.TestingT, _ *vaultv1.GetStatusResponse) {
-		h.clock.Advance(100 * time.Millisecond)
-		assert.NoError(t, h.planRestore(name, sequence))
+// waitUntilUnverified waits until the copy reports the times from the entry at first to just before that at end, and no others.
+func (h *harness) waitUntilUnverified(name string, first, end uint64) {
+	expected := [][2]int64{{h.getCommitTime(0, first), h.getCommitTime(0, end) - 1}}
+	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		var actual [][2]int64
+		for _, interval := range status.GetUnverifiedIntervals() {
+			actual = append(actual, [2]int64{interval.GetStart().AsTime().UnixNano(), interval.GetEnd().AsTime().UnixNano()})
+		}
+		assert.Equal(t, expected, actual)
 	})
 }
 
-// A majority decides nothing, since two copies can have one origin.
-func TestImageThatAnotherCopyContradictsServesNoRestore(t *testing.T) {
+// The vault treats a right and a wrong image alike, because an overwritten wrong row leaves no evidence.
+func TestHistoryOnAnUncheckedImageIsKeptAndUnverified(t *testing.T) {
 	t.Parallel()
-	for _, names := range [][]string{{"a1", "b1"}, {"a1", "b1", "c1"}} {
-		t.Run(fmt.Sprint("copy_count=", len(names)), func(t *testing.T) {
-			h := startWithOverwrittenWrongRow(t, names...)
-			for _, name := range names {
-				h.waitUntilAlarm(name, vaultv1.AlarmType_ALARM_TYPE_MAINTENANCE_FAILING)
-				require.ErrorContains(t, h.planRestore(name, 40), "another copy contradicts")
-			}
-			// The stores have confirmed the later states.
-			h.write(2)
-			h.waitUntilPlanSucceeds("a1", 42)
-		})
-	}
-}
-
-// An earlier release has refilled b1 from a1.
-func TestWrongImageIsNotConfirmedByACopyOfItself(t *testing.T) {
-	t.Parallel()
-	for _, names := range [][]string{{"a1", "b1"}, {"a1", "b1", "c1"}} {
-		t.Run(fmt.Sprint("copy_count=", len(names)), func(t *testing.T) {
-			h := prepareHarness(t, testShardCount, names...)
+	for name, test := range map[string]struct {
+		extraRows  []*logentry.Row
+		deletedKey []byte
+	}{
+		"right image":           {nil, plantedKey},
+		"wrong row":             {[]*logentry.Row{wrongRow}, logentry.NameKey(logentry.KindAccount, "absent")},
+		"overwritten wrong row": {[]*logentry.Row{wrongRow}, plantedKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := prepareHarness(t, testShardCount, "a1")
 			h.write(40)
-			h.writeUncheckedBase("a1", wrongRow)
-			h.writeImportedBase("b1", wrongRow)
-			for _, name := range names[2:] {
-				h.writeUncheckedBase(name)
+			h.writeUncheckedBase("a1", test.extraRows...)
+			h.clock.Advance(time.Millisecond)
+			h.addMutation(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: test.deletedKey})
+			h.write(9)
+			h.start("a1")
+			h.waitUntilUnverified("a1", 40, 50)
+			h.write(2)
+			h.waitUntil("a1", func(t assert.TestingT, _ *vaultv1.GetStatusResponse) {
+				assert.NoError(t, h.planRestore("a1", 50, &vaultv1.PlanRestoreRequest{}))
+			})
+			for _, sequence := range []uint64{40, 49} {
+				require.ErrorContains(t, h.planRestore("a1", sequence, &vaultv1.PlanRestoreRequest{}), "is unverified")
 			}
-			h.write(10)
-			steps := []func(string){h.start, h.waitUntilImagesAreChecked, h.requireArchivedStates}
-			if slices.Contains(names, "c1") {
-				steps = slices.Insert(steps, 1, func(name string) { h.waitUntilPlanSucceeds(name, 40) })
-			}
-			for _, step := range steps {
-				for _, name := range names {
-					step(name)
-				}
-			}
+			require.NoError(t, h.planRestore("a1", 40, &vaultv1.PlanRestoreRequest{AllowUncheckedImage: true}))
+			shard := h.openFirstShard("a1")
+			h.cluster.UseLog(0, func(log *historytest.Log) {
+				require.Equal(t, log.ComputeState(50), historytest.ReadState(t, shard, 50))
+			})
 		})
 	}
 }
 
-func TestImageServesNoRestoreBeforeItsCheck(t *testing.T) {
+func TestUnverifiedHeadRaisesAnAlarmUntilTwoStoresSendAnImage(t *testing.T) {
 	t.Parallel()
 	h := prepareHarness(t, testShardCount, "a1")
 	h.write(40)
 	h.writeUncheckedBase("a1")
 	h.write(10)
-	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
-	h.start("a1")
-	h.waitUntilArchived("a1", gap{0, entriesMissing, 1, 40, false})
-	require.ErrorContains(t, h.planRestore("a1", 45), "still comparing")
-	h.cluster.SetCut(nil)
-	h.waitUntilPlanSucceeds("a1", 45)
-}
-
-// putAccount commits an account row on shard 0, and returns it.
-func (h *harness) putAccount(name string, sequence uint64) *logentry.Row {
-	value, err := (&logentry.AccountRow{Uid: 1, Revision: sequence}).MarshalVT()
-	require.NoError(h, err)
-	row := &logentry.Row{Key: logentry.NameKey(logentry.KindAccount, name), Value: value}
-	h.addMutation(&logentry.Mutation{Key: row.GetKey(), Value: value})
-	return row
-}
-
-func TestWrongImageBeforeAGapIsFoundByTheRevisionsAfterIt(t *testing.T) {
-	t.Parallel()
-	names := []string{"a1", "b1", "c1"}
-	h := prepareHarness(t, testShardCount, names...)
-	outdated := h.putAccount("updated", 1)
-	h.putAccount("updated", 2)
-	h.write(38)
-	h.writeUncheckedBase("a1", outdated)
-	h.writeImportedBase("b1", outdated)
-	h.writeUncheckedBase("c1")
-	h.write(10)
-	h.cluster.Truncate(0)
-	for _, name := range names {
-		h.start(name)
-	}
-	h.waitUntilPlanSucceeds("c1", 40)
-	for _, name := range names[:2] {
-		h.waitUntilImagesAreChecked(name)
-	}
-	for _, name := range names {
-		h.requireArchivedStates(name)
-	}
-}
-
-func TestOnlyCopyFindsAWrongRowThatWasOverwrittenSince(t *testing.T) {
-	h := startWithOverwrittenWrongRow(t, "a1")
-	h.waitUntilImagesAreChecked("a1")
-	_, isFound, err := h.openFirstShard("a1").GetVersion(t.Context(), plantedKey, 40)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.False(expected, isFound) })
-}
-
-func TestOnlyCopyFindsAMissingAccountThatWasUpdatedSince(t *testing.T) {
-	h := prepareHarness(t, testShardCount, "a1")
-	missing := h.putAccount("missing", 1)
-	h.write(39)
-	h.writeUncheckedBase("a1", &logentry.Row{Key: missing.GetKey()})
-	h.clock.Advance(time.Second)
-	h.cluster.UseLog(0, func(log *historytest.Log) {
-		log.Add(&logentry.Entry{
-			CommitTime: h.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{{Key: missing.GetKey(), Value: missing.GetValue()}},
-			Operations: []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, Name: "missing", MutationCount: 1}},
-		})
-	})
-	h.start("a1")
-	h.waitUntilImagesAreChecked("a1")
-	require.False(t, h.openFirstShard("a1").IsRestorable(40), "a restore to sequence=40 would delete the account")
-}
-
-func TestCheckThatKeepsWaitingRaisesAnAlarm(t *testing.T) {
-	h := prepareHarness(t, testShardCount, "a1")
-	h.write(40)
-	h.writeUncheckedBase("a1")
 	h.cluster.SetCut(func(store, _ string) bool { return store == "b" })
 	h.start("a1")
 	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
-		h.clock.Advance(time.Minute)
-		assert.Contains(t, fmt.Sprint(status.GetAlarms()), "waits for two stores")
+		assert.Contains(t, fmt.Sprint(status.GetAlarms()), "until two stores")
 	})
+	h.cluster.SetCut(nil)
+	h.waitUntilUnverified("a1", 40, 50)
 }

@@ -66,6 +66,7 @@ func summarizeShards(status *vaultv1.GetStatusResponse, now time.Time) {
 	slices.SortFunc(status.GetGaps(), func(left, right *vaultv1.Gap) int {
 		return cmp.Or(cmp.Compare(left.GetShard(), right.GetShard()), cmp.Compare(left.GetFirstSequence(), right.GetFirstSequence()))
 	})
+	status.UnverifiedIntervals = mergeUnverifiedIntervals(status.GetShards())
 	if status.GetShardCount() == 0 || len(status.GetShards()) < int(status.GetShardCount()) {
 		return
 	}
@@ -76,18 +77,6 @@ func summarizeShards(status *vaultv1.GetStatusResponse, now time.Time) {
 	if status.RestorableIntervals, status.ArchivedThrough = intervals, convertTime(through); through > 0 {
 		status.Lag = durationpb.New(max(now.Sub(time.Unix(0, through)), 0))
 	}
-}
-
-func intersectIntervals(left, right []*vaultv1.Interval) (common []*vaultv1.Interval) {
-	for _, first := range left {
-		for _, second := range right {
-			start := max(first.GetStart().AsTime().UnixNano(), second.GetStart().AsTime().UnixNano())
-			if end := min(first.GetEnd().AsTime().UnixNano(), second.GetEnd().AsTime().UnixNano()); start <= end {
-				common = append(common, &vaultv1.Interval{Start: convertTime(start), End: convertTime(end)})
-			}
-		}
-	}
-	return common
 }
 
 // describeNode returns the shard count and this node's shards, gaps and alarms.
@@ -115,9 +104,8 @@ func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
 		Epoch: uint32(1 + len(state.GetEpochs())), Retention: durationpb.New(time.Duration(state.GetRetention())), LegalHolds: state.GetLegalHolds(),
 		FutureEntryCount: state.GetFlags().GetFutureCount(), LateEntryCount: state.GetFlags().GetLateCount(),
 	}
-	for _, interval := range status.Shard.ListIntervals() {
-		described.RestorableIntervals = append(described.RestorableIntervals, &vaultv1.Interval{Start: convertTime(interval.FirstTime), End: convertTime(interval.LastTime)})
-	}
+	described.RestorableIntervals = convertIntervals(status.Shard.ListIntervals())
+	described.UnverifiedIntervals = convertIntervals(status.Shard.ListUnverifiedIntervals())
 	reliable := []*vaultv1.Interval{{}}
 	for _, mismatch := range status.Shard.ListClockMismatches() {
 		reliable[len(reliable)-1].End = convertTime(mismatch.GetStartTime())

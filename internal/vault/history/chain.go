@@ -32,8 +32,6 @@ type manifestChain struct {
 	isReplaying bool
 	// policyUnknownSince is the ShardState.policy_unknown_since of the next manifest.
 	policyUnknownSince atomic.Int64
-	// baseVerdicts maps an image's ID to the argument of SetBaseVerdict.
-	baseVerdicts sync.Map
 
 	// commitMutex serializes manifests. uncertain is a manifest whose Create did not succeed; it may be
 	// stored, so its number can hold nothing else.

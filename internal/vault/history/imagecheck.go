@@ -10,8 +10,8 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// ErrImageDiffers reports a wrong image.
-var ErrImageDiffers = errors.New("the image differs from the state that the entries lead to")
+// errImageDiffers reports a wrong image.
+var errImageDiffers = errors.New("the image differs from the state that the entries lead to")
 
 // CheckImages compares each image for which retention.NeedsCheck holds with a checked one before it, oldest first. It
 // signs a right one as checked, and builds a wrong one again. Calls must not overlap.
@@ -27,11 +27,11 @@ func (s *Shard) CheckImages(ctx context.Context) error {
 		}
 		image := state.GetImages()[index]
 		err := s.compareImage(ctx, image)
-		if errors.Is(err, ErrImageDiffers) {
+		if errors.Is(err, errImageDiffers) {
 			s.logger.Error("rebuilding a wrong image", "sequence", image.GetPosition().GetSequence(), "commit_time", formatTime(image.GetPosition().GetCommitTime()))
 			err = s.rebuildImage(ctx, image)
 		} else if err == nil {
-			err = s.ConfirmImage(ctx, image)
+			err = s.confirmImage(ctx, image)
 		}
 		if err != nil {
 			return fmt.Errorf("check image: shard=%d sequence=%d: %w", s.number, image.GetPosition().GetSequence(), err)
@@ -39,7 +39,7 @@ func (s *Shard) CheckImages(ctx context.Context) error {
 	}
 }
 
-// compareImage returns ErrImageDiffers unless image has the rows that an earlier image and the entries give. It reads only the index.
+// compareImage returns errImageDiffers unless image has the rows that an earlier image and the entries give. It reads only the index.
 func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 	sequence := image.GetPosition().GetSequence()
 	start, end := s.getVersionBounds()
@@ -56,7 +56,7 @@ func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 		}
 		// A newer image of the same sequence has overwritten this one's records, and replaces it.
 		if snapshots[0].base == sequence || !(&Change{Before: expected, After: actual}).IsIdentical() {
-			return ErrImageDiffers
+			return errImageDiffers
 		}
 		byteCount := c.bytesRead - chargedBytes
 		chargedBytes = c.bytesRead

@@ -96,10 +96,7 @@ func (f *follower) deriveEpochImage(ctx context.Context, start *logentry.Positio
 		recoveries := registry.ListRecoveries(latest)
 		index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return recovery.GetStartSequence() == start.GetSequence() })
 		if index >= 0 && f.hasSource(ctx, recoveries[index]) {
-			// As in addMissingBase, an unchecked source may give the image that was just discarded.
-			if image := f.readEpochImage(ctx, recoveries[:index+1]); image.Checked || !f.hasDiscardedBase.Load() {
-				return true, f.shard.AddImage(ctx, image)
-			}
+			return true, f.shard.AddImage(ctx, f.readEpochImage(ctx, recoveries[:index+1]))
 		}
 	}
 	return false, nil

@@ -14,7 +14,6 @@ import (
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
-	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // shutdownTimeout bounds the sealing of the open segment. The next start recovers one that is left.
@@ -36,11 +35,8 @@ type follower struct {
 	lastGapCount       int
 	// differingStores maps two stores' sorted names to the monotonic time before which no image is taken from them.
 	differingStores sync.Map
-	// baseChecks, by image ID, and storeDigest belong to the task that runs checkBaseImages.
-	baseChecks  map[uint64]*baseCheck
-	storeDigest *vaultpb.StateDigest
-	// hasDiscardedBase is set once that task has found a wrong image.
-	hasDiscardedBase atomic.Bool
+	// needsSeal asks the task that extends the head to seal it early.
+	needsSeal atomic.Bool
 	// verifyTime belongs to the verification task.
 	verifyTime time.Duration
 
@@ -52,7 +48,7 @@ type follower struct {
 
 func newFollower(options *Options, shard *history.Shard) *follower {
 	now := options.Clock.Monotonic()
-	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}, baseChecks: map[uint64]*baseCheck{}}
+	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}}
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -157,7 +153,9 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 				err = f.withdrawUnneededEpoch(ctx)
 			}
 		}
-		if err == nil {
+		if err == nil && f.needsSeal.Swap(false) {
+			err = f.shard.Seal(ctx)
+		} else if err == nil {
 			err = f.shard.SealIfDue(ctx)
 		}
 		if current := f.findPreferredStore(); err != nil || f.isImageRequested() || current != nil && current != preferred {

@@ -117,7 +117,7 @@ func (g *Ingester) Run(ctx context.Context) {
 		g.repeat(ctx, pollPeriod, func() { g.visitFollowers(ctx, "read epoch", (*follower).readArchivedEpoch) })
 	})
 	tasks.Go(func() {
-		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "check base image", (*follower).checkBaseImages) })
+		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "base image", (*follower).takeCheckedBase) })
 	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })

@@ -85,16 +85,6 @@ func (p *PeerServer) ReadImage(request *vaultpb.ReadImageRequest, stream grpc.Se
 	return convertReadError(err)
 }
 
-// ComputeStateDigest implements vaultpb.PeerServiceServer.
-func (p *PeerServer) ComputeStateDigest(ctx context.Context, request *vaultpb.ReadImageRequest) (*vaultpb.StateDigest, error) {
-	shard, position, err := p.selectState(ctx, request)
-	if err != nil {
-		return nil, convertReadError(err)
-	}
-	digest, err := shard.ComputeStateDigest(ctx, position.GetSequence())
-	return &vaultpb.StateDigest{Position: position, Digest: digest[:]}, convertReadError(err)
-}
-
 func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImageRequest) (*history.Shard, *logentry.Position, error) {
 	shard, err := p.Archive.GetShard(request.GetShard())
 	if err != nil {

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -54,20 +52,12 @@ func (f *follower) repair(ctx context.Context) error {
 		if f.shard.IsRestorable(last) {
 			last--
 		}
-		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.addMissingBase); err != nil {
+		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.shard.AddImage); err != nil {
 			return err
 		}
 	}
 	f.needsImage.Store(!f.shard.IsRestorable(f.shard.GetHead().GetSequence()))
 	return nil
-}
-
-// addMissingBase refuses an unchecked image once this copy has discarded a wrong one, of which that may be a duplicate.
-func (f *follower) addMissingBase(ctx context.Context, image history.ImageContent) error {
-	if !image.Checked && f.hasDiscardedBase.Load() {
-		return status.Errorf(codes.Unavailable, "the other copy has not checked its state at sequence=%d", image.Position.GetSequence())
-	}
-	return f.shard.AddImage(ctx, image)
 }
 
 // fillGap tries every source for the gap's first entries, then for its last ones, then the other copies for an

@@ -3,14 +3,12 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -55,14 +53,16 @@ type comparison struct {
 	watermark token.Expiry
 	scan      changeScanner
 	// usesLiveRows is false if history alone provides the changes.
-	usesLiveRows bool
+	usesLiveRows         bool
+	allowsUncheckedImage bool
 	// maxBufferedRows bounds the rows of one account that are held in memory.
 	maxBufferedRows int
 }
 
 // newComparison resolves the target time on a shard. The caller must then select the later state. The error
 // wraps history.ErrNotCovered if the history does not cover that time.
-func newComparison(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification) (*comparison, error) {
+func newComparison(ctx context.Context, shard *history.Shard, specification *tessalyv1.RestoreSpecification, allowsUncheckedImage bool,
+) (*comparison, error) {
 	names, err := registry.ValidateRestoreSpecification(specification)
 	if err != nil {
 		return nil, err
@@ -73,11 +73,14 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 		return nil, fmt.Errorf("%w: time=%s", history.ErrNotCovered, target.Format(time.RFC3339))
 	}
 	waitForHead(ctx, shard, func(head *logentry.Position) bool { return head.GetCommitTime() >= target.UnixNano() })
-	c := &comparison{shard: shard, names: names, principal: specification.GetChangedByPrincipal(), maxBufferedRows: maxBufferedRows}
+	c := &comparison{
+		shard: shard, names: names, principal: specification.GetChangedByPrincipal(),
+		allowsUncheckedImage: allowsUncheckedImage, maxBufferedRows: maxBufferedRows,
+	}
 	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
 		return nil, err
 	}
-	if err := waitForBaseCheck(ctx, shard, c.targetSequence); err != nil {
+	if err := c.requireVerified(c.targetSequence); err != nil {
 		return nil, err
 	}
 	var watermark logentry.WatermarkRow
@@ -112,20 +115,14 @@ func waitForHead(ctx context.Context, shard *history.Shard, isSufficient func(*l
 	}
 }
 
-// waitForBaseCheck fails unless a restore may rely on the state at sequence. It waits at most archiveTimeout for that.
-func waitForBaseCheck(ctx context.Context, shard *history.Shard, sequence uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	for {
-		switch err := shard.CheckBase(sequence); {
-		case errors.Is(err, history.ErrBaseDisputed):
-			return newPreconditionError("%w", err)
-		case !errors.Is(err, history.ErrBaseUnchecked):
-			return err
-		case sleep(ctx, archivePollInterval) != nil:
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%w", err)
-		}
+// requireVerified refuses a restorable state that rests on an unchecked image, unless the operator has allowed that.
+func (c *comparison) requireVerified(sequence uint64) error {
+	if c.allowsUncheckedImage || c.shard.IsStateChecked(sequence) {
+		return nil
 	}
+	return newPreconditionError("the state of shard=%d at sequence=%d is unverified: it rests on an unchecked image of an earlier release, "+
+		"which is wrong if that release divided and joined this copy, or refilled it from such a copy; "+
+		"'tessaly vault status' lists the unverified times, and --allow-unchecked-image accepts them", c.shard.GetNumber(), sequence)
 }
 
 // getLastSequence returns the newest sequence at which the state is known.
@@ -178,7 +175,7 @@ func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, posit
 		return nil
 	}
 	c.scan = newHistoryScanner(c.shard, c.targetSequence, sequence)
-	return waitForBaseCheck(ctx, c.shard, sequence)
+	return c.requireVerified(sequence)
 }
 
 // checkContinuity returns history.ErrFork if the cluster has lost archived entries without an operator's epoch, or

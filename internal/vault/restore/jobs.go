@@ -77,6 +77,7 @@ func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRe
 	approval := &vaultv1.RestoreApproval{
 		FormatVersion: approvalFormatVersion, JobId: request.GetJobId(), Specification: request.GetSpecification(),
 		ApprovedBy: operator, ApproveTime: timestamppb.New(m.options.Clock.Now()), PlannedChanges: request.GetPlannedChanges(),
+		RequiresCheckedImages: !request.GetAllowUncheckedImage(),
 	}
 	for shard, job := range jobs {
 		switch {
@@ -102,7 +103,7 @@ func (m *Manager) prepareShards(ctx context.Context, jobs []*logentry.RestoreJob
 	for _, shard := range m.options.Archive.ListShards() {
 		group.Go(func() error {
 			job := jobs[shard.GetNumber()]
-			c, err := newComparison(ctx, shard, job.GetSpecification())
+			c, err := newComparison(ctx, shard, job.GetSpecification(), request.GetAllowUncheckedImage())
 			if err != nil {
 				return err
 			}

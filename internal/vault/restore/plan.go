@@ -46,7 +46,7 @@ func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreR
 }
 
 func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
-	c, err := newComparison(ctx, shard, request.GetSpecification())
+	c, err := newComparison(ctx, shard, request.GetSpecification(), request.GetAllowUncheckedImage())
 	if err != nil {
 		return nil, err
 	}

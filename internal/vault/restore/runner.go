@@ -133,7 +133,7 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	}
 	defer r.manager.transferSlots.Release(1)
 	find := r.manager.options.FindLeader
-	c, err := newComparison(ctx, r.shard, r.approval.GetSpecification())
+	c, err := newComparison(ctx, r.shard, r.approval.GetSpecification(), !r.approval.GetRequiresCheckedImages())
 	if err == nil {
 		err = c.selectState(ctx, find, getFencePosition(job))
 	}

@@ -148,7 +148,7 @@ func archiveStates(t *testing.T, states ...registrytest.Rows) (*history.Shard, t
 
 // newTestTransfer returns a transfer from the state at sequence 3, which leader has too, to that at sequence 1.
 func newTestTransfer(t *testing.T, shard *history.Shard, target time.Time, leader *mockLeader, usesLiveRows bool) *transfer {
-	c, err := newComparison(t.Context(), shard, &tessalyv1.RestoreSpecification{Range: &tessalyv1.KeyRange{End: "c"}, TargetTime: timestamppb.New(target)})
+	c, err := newComparison(t.Context(), shard, &tessalyv1.RestoreSpecification{Range: &tessalyv1.KeyRange{End: "c"}, TargetTime: timestamppb.New(target)}, false)
 	require.NoError(t, err)
 	require.NoError(t, c.selectState(t.Context(), leader.findLeader, shard.GetHead()))
 	if usesLiveRows {

@@ -23,58 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type StateDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *logentry.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StateDigest) Reset() {
-	*x = StateDigest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StateDigest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StateDigest) ProtoMessage() {}
-
-func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
-func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *StateDigest) GetPosition() *logentry.Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *StateDigest) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
 type GetPolicyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -83,7 +31,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +43,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +56,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
 type GetPolicyResponse struct {
@@ -129,7 +77,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +89,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +102,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetPolicyResponse) GetRetention() int64 {
@@ -208,7 +156,7 @@ type CompareHeadsRequest struct {
 
 func (x *CompareHeadsRequest) Reset() {
 	*x = CompareHeadsRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +168,7 @@ func (x *CompareHeadsRequest) String() string {
 func (*CompareHeadsRequest) ProtoMessage() {}
 
 func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +181,7 @@ func (x *CompareHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsRequest.ProtoReflect.Descriptor instead.
 func (*CompareHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CompareHeadsRequest) GetHeads() map[uint32]*logentry.Position {
@@ -255,7 +203,7 @@ type CompareHeadsResponse struct {
 
 func (x *CompareHeadsResponse) Reset() {
 	*x = CompareHeadsResponse{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +215,7 @@ func (x *CompareHeadsResponse) String() string {
 func (*CompareHeadsResponse) ProtoMessage() {}
 
 func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +228,7 @@ func (x *CompareHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHeadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareHeadsResponse) GetHeads() map[uint32]*logentry.Position {
@@ -314,7 +262,7 @@ type ShardClockMismatch struct {
 
 func (x *ShardClockMismatch) Reset() {
 	*x = ShardClockMismatch{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +274,7 @@ func (x *ShardClockMismatch) String() string {
 func (*ShardClockMismatch) ProtoMessage() {}
 
 func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +287,7 @@ func (x *ShardClockMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClockMismatch.ProtoReflect.Descriptor instead.
 func (*ShardClockMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardClockMismatch) GetShard() uint32 {
@@ -373,7 +321,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[6]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +333,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[6]
+	mi := &file_internal_vault_vaultpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +346,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_vault_vaultpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadImageRequest) GetShard() uint32 {
@@ -440,10 +388,7 @@ var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"`\n" +
-	"\vStateDigest\x129\n" +
-	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x12\n" +
+	"!internal/vault/vaultpb/peer.proto\x12\x19tessaly.vault.internal.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/feed.proto\x1a\x1binternal/nodepb/shard.proto\x1a%internal/vault/vaultpb/manifest.proto\"\x12\n" +
 	"\x10GetPolicyRequest\"\x8d\x02\n" +
 	"\x11GetPolicyResponse\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
@@ -475,13 +420,12 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
 	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch\x12!\n" +
-	"\fnewest_epoch\x18\x05 \x01(\bR\vnewestEpoch2\x80\x04\n" +
+	"\fnewest_epoch\x18\x05 \x01(\bR\vnewestEpoch2\x95\x03\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +
 	"\tReadImage\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12f\n" +
-	"\tGetPolicy\x12+.tessaly.vault.internal.v1.GetPolicyRequest\x1a,.tessaly.vault.internal.v1.GetPolicyResponse\x12i\n" +
-	"\x12ComputeStateDigest\x12+.tessaly.vault.internal.v1.ReadImageRequest\x1a&.tessaly.vault.internal.v1.StateDigestB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
+	"\tGetPolicy\x12+.tessaly.vault.internal.v1.GetPolicyRequest\x1a,.tessaly.vault.internal.v1.GetPolicyResponseB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
 
 var (
 	file_internal_vault_vaultpb_peer_proto_rawDescOnce sync.Once
@@ -495,46 +439,42 @@ func file_internal_vault_vaultpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_peer_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_vault_vaultpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_vault_vaultpb_peer_proto_goTypes = []any{
-	(*StateDigest)(nil),               // 0: tessaly.vault.internal.v1.StateDigest
-	(*GetPolicyRequest)(nil),          // 1: tessaly.vault.internal.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),         // 2: tessaly.vault.internal.v1.GetPolicyResponse
-	(*CompareHeadsRequest)(nil),       // 3: tessaly.vault.internal.v1.CompareHeadsRequest
-	(*CompareHeadsResponse)(nil),      // 4: tessaly.vault.internal.v1.CompareHeadsResponse
-	(*ShardClockMismatch)(nil),        // 5: tessaly.vault.internal.v1.ShardClockMismatch
-	(*ReadImageRequest)(nil),          // 6: tessaly.vault.internal.v1.ReadImageRequest
-	nil,                               // 7: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	nil,                               // 8: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	(*GetPolicyRequest)(nil),          // 0: tessaly.vault.internal.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),         // 1: tessaly.vault.internal.v1.GetPolicyResponse
+	(*CompareHeadsRequest)(nil),       // 2: tessaly.vault.internal.v1.CompareHeadsRequest
+	(*CompareHeadsResponse)(nil),      // 3: tessaly.vault.internal.v1.CompareHeadsResponse
+	(*ShardClockMismatch)(nil),        // 4: tessaly.vault.internal.v1.ShardClockMismatch
+	(*ReadImageRequest)(nil),          // 5: tessaly.vault.internal.v1.ReadImageRequest
+	nil,                               // 6: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	nil,                               // 7: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	(*ClockMismatch)(nil),             // 8: tessaly.vault.internal.v1.ClockMismatch
 	(*logentry.Position)(nil),         // 9: tessaly.logentry.v1.Position
-	(*ClockMismatch)(nil),             // 10: tessaly.vault.internal.v1.ClockMismatch
-	(*nodepb.PullEntriesRequest)(nil), // 11: tessaly.node.v1.PullEntriesRequest
-	(*nodepb.EntryBatch)(nil),         // 12: tessaly.node.v1.EntryBatch
-	(*nodepb.SnapshotChunk)(nil),      // 13: tessaly.node.v1.SnapshotChunk
+	(*nodepb.PullEntriesRequest)(nil), // 10: tessaly.node.v1.PullEntriesRequest
+	(*nodepb.EntryBatch)(nil),         // 11: tessaly.node.v1.EntryBatch
+	(*nodepb.SnapshotChunk)(nil),      // 12: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_vault_vaultpb_peer_proto_depIdxs = []int32{
-	9,  // 0: tessaly.vault.internal.v1.StateDigest.position:type_name -> tessaly.logentry.v1.Position
-	7,  // 1: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
-	8,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
-	5,  // 3: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
-	10, // 4: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
-	9,  // 5: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	9,  // 6: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
-	3,  // 7: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
-	11, // 8: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
-	6,  // 9: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
-	1,  // 10: tessaly.vault.internal.v1.PeerService.GetPolicy:input_type -> tessaly.vault.internal.v1.GetPolicyRequest
-	6,  // 11: tessaly.vault.internal.v1.PeerService.ComputeStateDigest:input_type -> tessaly.vault.internal.v1.ReadImageRequest
-	4,  // 12: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
-	12, // 13: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	13, // 14: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	2,  // 15: tessaly.vault.internal.v1.PeerService.GetPolicy:output_type -> tessaly.vault.internal.v1.GetPolicyResponse
-	0,  // 16: tessaly.vault.internal.v1.PeerService.ComputeStateDigest:output_type -> tessaly.vault.internal.v1.StateDigest
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	6,  // 0: tessaly.vault.internal.v1.CompareHeadsRequest.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry
+	7,  // 1: tessaly.vault.internal.v1.CompareHeadsResponse.heads:type_name -> tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry
+	4,  // 2: tessaly.vault.internal.v1.CompareHeadsResponse.clock_mismatches:type_name -> tessaly.vault.internal.v1.ShardClockMismatch
+	8,  // 3: tessaly.vault.internal.v1.ShardClockMismatch.mismatch:type_name -> tessaly.vault.internal.v1.ClockMismatch
+	9,  // 4: tessaly.vault.internal.v1.CompareHeadsRequest.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	9,  // 5: tessaly.vault.internal.v1.CompareHeadsResponse.HeadsEntry.value:type_name -> tessaly.logentry.v1.Position
+	2,  // 6: tessaly.vault.internal.v1.PeerService.CompareHeads:input_type -> tessaly.vault.internal.v1.CompareHeadsRequest
+	10, // 7: tessaly.vault.internal.v1.PeerService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
+	5,  // 8: tessaly.vault.internal.v1.PeerService.ReadImage:input_type -> tessaly.vault.internal.v1.ReadImageRequest
+	0,  // 9: tessaly.vault.internal.v1.PeerService.GetPolicy:input_type -> tessaly.vault.internal.v1.GetPolicyRequest
+	3,  // 10: tessaly.vault.internal.v1.PeerService.CompareHeads:output_type -> tessaly.vault.internal.v1.CompareHeadsResponse
+	11, // 11: tessaly.vault.internal.v1.PeerService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	12, // 12: tessaly.vault.internal.v1.PeerService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	1,  // 13: tessaly.vault.internal.v1.PeerService.GetPolicy:output_type -> tessaly.vault.internal.v1.GetPolicyResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_vault_vaultpb_peer_proto_init() }
@@ -549,7 +489,7 @@ func file_internal_vault_vaultpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_peer_proto_rawDesc), len(file_internal_vault_vaultpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

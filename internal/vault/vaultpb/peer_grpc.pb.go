@@ -20,11 +20,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PeerService_CompareHeads_FullMethodName       = "/tessaly.vault.internal.v1.PeerService/CompareHeads"
-	PeerService_PullEntries_FullMethodName        = "/tessaly.vault.internal.v1.PeerService/PullEntries"
-	PeerService_ReadImage_FullMethodName          = "/tessaly.vault.internal.v1.PeerService/ReadImage"
-	PeerService_GetPolicy_FullMethodName          = "/tessaly.vault.internal.v1.PeerService/GetPolicy"
-	PeerService_ComputeStateDigest_FullMethodName = "/tessaly.vault.internal.v1.PeerService/ComputeStateDigest"
+	PeerService_CompareHeads_FullMethodName = "/tessaly.vault.internal.v1.PeerService/CompareHeads"
+	PeerService_PullEntries_FullMethodName  = "/tessaly.vault.internal.v1.PeerService/PullEntries"
+	PeerService_ReadImage_FullMethodName    = "/tessaly.vault.internal.v1.PeerService/ReadImage"
+	PeerService_GetPolicy_FullMethodName    = "/tessaly.vault.internal.v1.PeerService/GetPolicy"
 )
 
 // PeerServiceClient is the client API for PeerService service.
@@ -42,8 +41,6 @@ type PeerServiceClient interface {
 	ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error)
 	// GetPolicy returns the longest retention and every legal hold of the node's shards.
 	GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*GetPolicyResponse, error)
-	// ComputeStateDigest selects a state as ReadImage does, and returns a digest of its records and revocations.
-	ComputeStateDigest(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (*StateDigest, error)
 }
 
 type peerServiceClient struct {
@@ -112,16 +109,6 @@ func (c *peerServiceClient) GetPolicy(ctx context.Context, in *GetPolicyRequest,
 	return out, nil
 }
 
-func (c *peerServiceClient) ComputeStateDigest(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (*StateDigest, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StateDigest)
-	err := c.cc.Invoke(ctx, PeerService_ComputeStateDigest_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // PeerServiceServer is the server API for PeerService service.
 // All implementations must embed UnimplementedPeerServiceServer
 // for forward compatibility.
@@ -137,8 +124,6 @@ type PeerServiceServer interface {
 	ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[nodepb.SnapshotChunk]) error
 	// GetPolicy returns the longest retention and every legal hold of the node's shards.
 	GetPolicy(context.Context, *GetPolicyRequest) (*GetPolicyResponse, error)
-	// ComputeStateDigest selects a state as ReadImage does, and returns a digest of its records and revocations.
-	ComputeStateDigest(context.Context, *ReadImageRequest) (*StateDigest, error)
 	mustEmbedUnimplementedPeerServiceServer()
 }
 
@@ -160,9 +145,6 @@ func (UnimplementedPeerServiceServer) ReadImage(*ReadImageRequest, grpc.ServerSt
 }
 func (UnimplementedPeerServiceServer) GetPolicy(context.Context, *GetPolicyRequest) (*GetPolicyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPolicy not implemented")
-}
-func (UnimplementedPeerServiceServer) ComputeStateDigest(context.Context, *ReadImageRequest) (*StateDigest, error) {
-	return nil, status.Error(codes.Unimplemented, "method ComputeStateDigest not implemented")
 }
 func (UnimplementedPeerServiceServer) mustEmbedUnimplementedPeerServiceServer() {}
 func (UnimplementedPeerServiceServer) testEmbeddedByValue()                     {}
@@ -243,24 +225,6 @@ func _PeerService_GetPolicy_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
-func _PeerService_ComputeStateDigest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadImageRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(PeerServiceServer).ComputeStateDigest(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: PeerService_ComputeStateDigest_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServiceServer).ComputeStateDigest(ctx, req.(*ReadImageRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // PeerService_ServiceDesc is the grpc.ServiceDesc for PeerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -275,10 +239,6 @@ var PeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPolicy",
 			Handler:    _PeerService_GetPolicy_Handler,
-		},
-		{
-			MethodName: "ComputeStateDigest",
-			Handler:    _PeerService_ComputeStateDigest_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

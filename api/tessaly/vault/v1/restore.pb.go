@@ -28,8 +28,10 @@ type PlanRestoreRequest struct {
 	Specification *v1.RestoreSpecification `protobuf:"bytes,1,opt,name=specification,proto3" json:"specification,omitempty"`
 	// Removes the limit on regranted_accounts. The response can then exceed gRPC's default message size.
 	ListAllRegrantedAccounts bool `protobuf:"varint,2,opt,name=list_all_regranted_accounts,json=listAllRegrantedAccounts,proto3" json:"list_all_regranted_accounts,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Without it, a plan that needs a state in GetStatusResponse.unverified_intervals fails with FAILED_PRECONDITION.
+	AllowUncheckedImage bool `protobuf:"varint,3,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PlanRestoreRequest) Reset() {
@@ -72,6 +74,13 @@ func (x *PlanRestoreRequest) GetSpecification() *v1.RestoreSpecification {
 func (x *PlanRestoreRequest) GetListAllRegrantedAccounts() bool {
 	if x != nil {
 		return x.ListAllRegrantedAccounts
+	}
+	return false
+}
+
+func (x *PlanRestoreRequest) GetAllowUncheckedImage() bool {
+	if x != nil {
+		return x.AllowUncheckedImage
 	}
 	return false
 }
@@ -397,8 +406,10 @@ type ApproveRestoreRequest struct {
 	ReapplyRevocations bool `protobuf:"varint,5,opt,name=reapply_revocations,json=reapplyRevocations,proto3" json:"reapply_revocations,omitempty"`
 	// Approves a restore to a time before a recovery although some copy has not sent its revocations since.
 	AllowMissingCopies bool `protobuf:"varint,6,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in PlanRestoreRequest.
+	AllowUncheckedImage bool `protobuf:"varint,7,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ApproveRestoreRequest) Reset() {
@@ -469,6 +480,13 @@ func (x *ApproveRestoreRequest) GetReapplyRevocations() bool {
 func (x *ApproveRestoreRequest) GetAllowMissingCopies() bool {
 	if x != nil {
 		return x.AllowMissingCopies
+	}
+	return false
+}
+
+func (x *ApproveRestoreRequest) GetAllowUncheckedImage() bool {
+	if x != nil {
+		return x.AllowUncheckedImage
 	}
 	return false
 }
@@ -565,9 +583,11 @@ type RestoreApproval struct {
 	ApproveTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=approve_time,json=approveTime,proto3" json:"approve_time,omitempty"`
 	PlannedChanges *v1.RestoreReport      `protobuf:"bytes,7,opt,name=planned_changes,json=plannedChanges,proto3" json:"planned_changes,omitempty"`
 	// The node has nothing left to do for the job.
-	Closed        bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The opposite of ApproveRestoreRequest.allow_unchecked_image, so that a job that an earlier release approved goes on.
+	RequiresCheckedImages bool `protobuf:"varint,9,opt,name=requires_checked_images,json=requiresCheckedImages,proto3" json:"requires_checked_images,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RestoreApproval) Reset() {
@@ -656,6 +676,13 @@ func (x *RestoreApproval) GetClosed() bool {
 	return false
 }
 
+func (x *RestoreApproval) GetRequiresCheckedImages() bool {
+	if x != nil {
+		return x.RequiresCheckedImages
+	}
+	return false
+}
+
 type GetApprovalResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the copy has not approved the job.
@@ -723,10 +750,11 @@ var File_api_tessaly_vault_v1_restore_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9b\x01\n" +
+	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x01\n" +
 	"\x12PlanRestoreRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12=\n" +
-	"\x1blist_all_regranted_accounts\x18\x02 \x01(\bR\x18listAllRegrantedAccounts\"b\n" +
+	"\x1blist_all_regranted_accounts\x18\x02 \x01(\bR\x18listAllRegrantedAccounts\x122\n" +
+	"\x15allow_unchecked_image\x18\x03 \x01(\bR\x13allowUncheckedImage\"b\n" +
 	"\x18FindEarlierWritesRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"\x90\x01\n" +
 	"\rEarlierWrites\x12<\n" +
@@ -753,17 +781,18 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
 	"\x0fplanned_changes\x18\x03 \x01(\v2\x19.tessaly.v1.RestoreReportR\x0eplannedChanges\x12#\n" +
 	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12/\n" +
 	"\x13reapply_revocations\x18\x05 \x01(\bR\x12reapplyRevocations\x120\n" +
-	"\x14allow_missing_copies\x18\x06 \x01(\bR\x12allowMissingCopies\"\x18\n" +
+	"\x14allow_missing_copies\x18\x06 \x01(\bR\x12allowMissingCopies\x122\n" +
+	"\x15allow_unchecked_image\x18\a \x01(\bR\x13allowUncheckedImage\"\x18\n" +
 	"\x16ApproveRestoreResponse\"*\n" +
 	"\x11RestoreJobRequest\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xfc\x02\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xb4\x03\n" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12F\n" +
@@ -773,7 +802,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"approvedBy\x12=\n" +
 	"\fapprove_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vapproveTime\x12B\n" +
 	"\x0fplanned_changes\x18\a \x01(\v2\x19.tessaly.v1.RestoreReportR\x0eplannedChanges\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"\x9d\x01\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\x126\n" +
+	"\x17requires_checked_images\x18\t \x01(\bR\x15requiresCheckedImages\"\x9d\x01\n" +
 	"\x13GetApprovalResponse\x12=\n" +
 	"\bapproval\x18\x01 \x01(\v2!.tessaly.vault.v1.RestoreApprovalR\bapproval\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +

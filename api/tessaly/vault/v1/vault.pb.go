@@ -223,6 +223,9 @@ type GetStatusResponse struct {
 	RestorableIntervals []*Interval    `protobuf:"bytes,7,rep,name=restorable_intervals,json=restorableIntervals,proto3" json:"restorable_intervals,omitempty"`
 	Alarms              []*Alarm       `protobuf:"bytes,8,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	Shards              []*ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The times at which some shard's state rests on an image of an earlier release that nothing can check. A restore to
+	// one of them needs allow_unchecked_image.
+	UnverifiedIntervals []*Interval `protobuf:"bytes,15,rep,name=unverified_intervals,json=unverifiedIntervals,proto3" json:"unverified_intervals,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -320,6 +323,13 @@ func (x *GetStatusResponse) GetShards() []*ShardStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetUnverifiedIntervals() []*Interval {
+	if x != nil {
+		return x.UnverifiedIntervals
+	}
+	return nil
+}
+
 type ShardStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -336,10 +346,11 @@ type ShardStatus struct {
 	Retention  *durationpb.Duration `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
 	LegalHolds []string             `protobuf:"bytes,10,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	// The entries that were received before their commit time, and more than 30 s after it.
-	FutureEntryCount uint64 `protobuf:"varint,11,opt,name=future_entry_count,json=futureEntryCount,proto3" json:"future_entry_count,omitempty"`
-	LateEntryCount   uint64 `protobuf:"varint,12,opt,name=late_entry_count,json=lateEntryCount,proto3" json:"late_entry_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	FutureEntryCount    uint64      `protobuf:"varint,11,opt,name=future_entry_count,json=futureEntryCount,proto3" json:"future_entry_count,omitempty"`
+	LateEntryCount      uint64      `protobuf:"varint,12,opt,name=late_entry_count,json=lateEntryCount,proto3" json:"late_entry_count,omitempty"`
+	UnverifiedIntervals []*Interval `protobuf:"bytes,15,rep,name=unverified_intervals,json=unverifiedIntervals,proto3" json:"unverified_intervals,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -454,6 +465,13 @@ func (x *ShardStatus) GetLateEntryCount() uint64 {
 		return x.LateEntryCount
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetUnverifiedIntervals() []*Interval {
+	if x != nil {
+		return x.UnverifiedIntervals
+	}
+	return nil
 }
 
 // Interval includes both of its ends.
@@ -1181,7 +1199,7 @@ var File_api_tessaly_vault_v1_vault_proto protoreflect.FileDescriptor
 const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\n" +
 	" api/tessaly/vault/v1/vault.proto\x12\x10tessaly.vault.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xbd\x03\n" +
+	"\x10GetStatusRequest\"\x8c\x04\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\tR\x04copy\x12\x1d\n" +
 	"\n" +
@@ -1193,7 +1211,8 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x04gaps\x18\x06 \x03(\v2\x15.tessaly.vault.v1.GapR\x04gaps\x12M\n" +
 	"\x14restorable_intervals\x18\a \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13restorableIntervals\x12/\n" +
 	"\x06alarms\x18\b \x03(\v2\x17.tessaly.vault.v1.AlarmR\x06alarms\x125\n" +
-	"\x06shards\x18\t \x03(\v2\x1d.tessaly.vault.v1.ShardStatusR\x06shards\"\xee\x03\n" +
+	"\x06shards\x18\t \x03(\v2\x1d.tessaly.vault.v1.ShardStatusR\x06shards\x12M\n" +
+	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\"\xbd\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +
@@ -1208,7 +1227,8 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"legalHolds\x12,\n" +
 	"\x12future_entry_count\x18\v \x01(\x04R\x10futureEntryCount\x12(\n" +
-	"\x10late_entry_count\x18\f \x01(\x04R\x0elateEntryCount\"j\n" +
+	"\x10late_entry_count\x18\f \x01(\x04R\x0elateEntryCount\x12M\n" +
+	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\"j\n" +
 	"\bInterval\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x9a\x02\n" +
@@ -1329,41 +1349,43 @@ var file_api_tessaly_vault_v1_vault_proto_depIdxs = []int32{
 	5,  // 3: tessaly.vault.v1.GetStatusResponse.restorable_intervals:type_name -> tessaly.vault.v1.Interval
 	7,  // 4: tessaly.vault.v1.GetStatusResponse.alarms:type_name -> tessaly.vault.v1.Alarm
 	4,  // 5: tessaly.vault.v1.GetStatusResponse.shards:type_name -> tessaly.vault.v1.ShardStatus
-	18, // 6: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
-	5,  // 7: tessaly.vault.v1.ShardStatus.restorable_intervals:type_name -> tessaly.vault.v1.Interval
-	19, // 8: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
-	18, // 9: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
-	18, // 10: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
-	0,  // 11: tessaly.vault.v1.Gap.reason:type_name -> tessaly.vault.v1.GapReason
-	18, // 12: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
-	18, // 13: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
-	1,  // 14: tessaly.vault.v1.Alarm.type:type_name -> tessaly.vault.v1.AlarmType
-	10, // 15: tessaly.vault.v1.VerifyResponse.shards:type_name -> tessaly.vault.v1.ShardVerification
-	11, // 16: tessaly.vault.v1.ShardVerification.damage:type_name -> tessaly.vault.v1.Damage
-	6,  // 17: tessaly.vault.v1.ShardVerification.gaps:type_name -> tessaly.vault.v1.Gap
-	19, // 18: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
-	18, // 19: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 20: tessaly.vault.v1.VaultService.GetStatus:input_type -> tessaly.vault.v1.GetStatusRequest
-	8,  // 21: tessaly.vault.v1.VaultService.Verify:input_type -> tessaly.vault.v1.VerifyRequest
-	12, // 22: tessaly.vault.v1.VaultService.ExtendRetention:input_type -> tessaly.vault.v1.ExtendRetentionRequest
-	13, // 23: tessaly.vault.v1.VaultService.AddLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
-	13, // 24: tessaly.vault.v1.VaultService.ReleaseLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
-	14, // 25: tessaly.vault.v1.VaultService.ConfirmClock:input_type -> tessaly.vault.v1.ConfirmClockRequest
-	15, // 26: tessaly.vault.v1.VaultService.AcceptCommitTimes:input_type -> tessaly.vault.v1.AcceptCommitTimesRequest
-	16, // 27: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
-	3,  // 28: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
-	9,  // 29: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
-	17, // 30: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 31: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 32: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 33: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 34: tessaly.vault.v1.VaultService.AcceptCommitTimes:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 35: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
-	28, // [28:36] is the sub-list for method output_type
-	20, // [20:28] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 6: tessaly.vault.v1.GetStatusResponse.unverified_intervals:type_name -> tessaly.vault.v1.Interval
+	18, // 7: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
+	5,  // 8: tessaly.vault.v1.ShardStatus.restorable_intervals:type_name -> tessaly.vault.v1.Interval
+	19, // 9: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
+	5,  // 10: tessaly.vault.v1.ShardStatus.unverified_intervals:type_name -> tessaly.vault.v1.Interval
+	18, // 11: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
+	18, // 12: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
+	0,  // 13: tessaly.vault.v1.Gap.reason:type_name -> tessaly.vault.v1.GapReason
+	18, // 14: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
+	18, // 15: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
+	1,  // 16: tessaly.vault.v1.Alarm.type:type_name -> tessaly.vault.v1.AlarmType
+	10, // 17: tessaly.vault.v1.VerifyResponse.shards:type_name -> tessaly.vault.v1.ShardVerification
+	11, // 18: tessaly.vault.v1.ShardVerification.damage:type_name -> tessaly.vault.v1.Damage
+	6,  // 19: tessaly.vault.v1.ShardVerification.gaps:type_name -> tessaly.vault.v1.Gap
+	19, // 20: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
+	18, // 21: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 22: tessaly.vault.v1.VaultService.GetStatus:input_type -> tessaly.vault.v1.GetStatusRequest
+	8,  // 23: tessaly.vault.v1.VaultService.Verify:input_type -> tessaly.vault.v1.VerifyRequest
+	12, // 24: tessaly.vault.v1.VaultService.ExtendRetention:input_type -> tessaly.vault.v1.ExtendRetentionRequest
+	13, // 25: tessaly.vault.v1.VaultService.AddLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
+	13, // 26: tessaly.vault.v1.VaultService.ReleaseLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
+	14, // 27: tessaly.vault.v1.VaultService.ConfirmClock:input_type -> tessaly.vault.v1.ConfirmClockRequest
+	15, // 28: tessaly.vault.v1.VaultService.AcceptCommitTimes:input_type -> tessaly.vault.v1.AcceptCommitTimesRequest
+	16, // 29: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
+	3,  // 30: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
+	9,  // 31: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
+	17, // 32: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 33: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 34: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 35: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 36: tessaly.vault.v1.VaultService.AcceptCommitTimes:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 37: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_vault_proto_init() }
