@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -94,16 +93,17 @@ func TestAttemptFromBeforeARecoveryHasNoEffect(t *testing.T) {
 	c.requireLedgerDisabled()
 }
 
-// Only the leader has logged the rotation. On its return it cannot tell whether that committed, so it sends the rotation.
-func TestUnansweredRotationStaysAtomicAcrossTrustedDisks(t *testing.T) {
+// Only the leader has logged the rotation. On its return it cannot tell whether that committed, so it sends the revocation.
+func TestRepeatCompletesAnUnansweredRotationAcrossTrustedDisks(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	old := c.createAccountWithToken(ledgerAccount)
 	leader := c.waitForLeader(ledgerAccount, c.listGateways()...)
 	followers := slices.DeleteFunc(c.listGateways(), func(name string) bool { return name == leader })
+	replacement, replacementID := client.GenerateToken(ledgerAccount, time.Now().Add(time.Hour))
 	rotate := func(service tessalyv1.RegistryServiceClient) error {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
-		_, err := service.RotateToken(ctx, &tessalyv1.RotateTokenRequest{TokenId: old.TokenID, Ttl: durationpb.New(time.Hour), RequestId: "rotate"})
+		_, err := service.RotateToken(ctx, &tessalyv1.RotateTokenRequest{TokenId: old.TokenID, NewTokenId: replacementID, RequestId: "rotate"})
 		return err
 	}
 	service := tessalyv1.NewRegistryServiceClient(c.dialGateway(leader))
@@ -122,16 +122,16 @@ func TestUnansweredRotationStaysAtomicAcrossTrustedDisks(t *testing.T) {
 	c.startNodes(leader)
 	c.waitUntilListening(leader)
 	c.acceptLoss(c.liveRunner.runRecoveryCommand(exitSuccess, "status", "--wait"))
-	activeCount := 0
-	for token, err := range c.operator.ListTokens(c.ctx, ledgerAccount) {
-		if require.NoError(t, err); token.State == client.StateActive {
-			activeCount++
-		}
-	}
-	require.Equal(t, 1, activeCount)
+	c.waitUntil(func() error {
+		err := rotate(service)
+		require.NotEqual(t, client.OutcomeRejected, client.OutcomeOf(err), "error=%v", err)
+		return err
+	})
+	c.requireValid(replacement)
+	c.requireInvalid(old.Token, reasonRevoked)
 }
 
-func TestReturnedStoreSendsTheReplacementOfALostRotation(t *testing.T) {
+func TestReturnedStoreSendsOnlyTheRevocationOfALostRotation(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	old := c.createAccountWithToken(ledgerAccount)
 	c.stopC1WithEveryWrite()
@@ -143,6 +143,8 @@ func TestReturnedStoreSendsTheReplacementOfALostRotation(t *testing.T) {
 	require.NoError(t, errors.Join(c.KillNodes("a1"), c.RestoreData("a1")))
 	c.startNodes("a1")
 	c.waitUntilRevoked(old.TokenID)
+	require.False(t, c.checkUntilAnswered(c.openGatewayClient("c1"), replacement.Token).Valid)
+	c.commitWrite(client.RotateToken{TokenID: old.TokenID, NewTokenID: replacement.TokenID})
 	require.True(t, c.checkUntilAnswered(c.openGatewayClient("c1"), replacement.Token).Valid)
 
 	// A file in the place of a replica cannot be opened.

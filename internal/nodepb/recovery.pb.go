@@ -1258,8 +1258,6 @@ type MergeRevocationsRequest struct {
 	StoreId uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// With complete: the copy's storage is newer than the lost writes, so a former storage of the copy may have more of them.
 	HasReplacedStorage bool `protobuf:"varint,9,opt,name=has_replaced_storage,json=hasReplacedStorage,proto3" json:"has_replaced_storage,omitempty"`
-	// Only a store may send these. It sends each before the revocation of its token_id.
-	Rotations []*LostRotation `protobuf:"bytes,10,rep,name=rotations,proto3" json:"rotations,omitempty"`
 	// The caller reaches no leader, so the called store sends the request to the one that it knows.
 	NeedsRelay bool `protobuf:"varint,11,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
 	// The name of that caller, in the relayed request.
@@ -1361,13 +1359,6 @@ func (x *MergeRevocationsRequest) GetHasReplacedStorage() bool {
 	return false
 }
 
-func (x *MergeRevocationsRequest) GetRotations() []*LostRotation {
-	if x != nil {
-		return x.Rotations
-	}
-	return nil
-}
-
 func (x *MergeRevocationsRequest) GetNeedsRelay() bool {
 	if x != nil {
 		return x.NeedsRelay
@@ -1380,76 +1371,6 @@ func (x *MergeRevocationsRequest) GetRelayedFor() string {
 		return x.RelayedFor
 	}
 	return ""
-}
-
-// LostRotation says that an abandoned replica has new_token_id as the replacement of token_id.
-type LostRotation struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	TokenId    string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	NewTokenId string                 `protobuf:"bytes,2,opt,name=new_token_id,json=newTokenId,proto3" json:"new_token_id,omitempty"`
-	// The fields of the replacement's TokenRow.
-	CreatedSequence uint64 `protobuf:"varint,3,opt,name=created_sequence,json=createdSequence,proto3" json:"created_sequence,omitempty"`
-	CreateTime      int64  `protobuf:"varint,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *LostRotation) Reset() {
-	*x = LostRotation{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostRotation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostRotation) ProtoMessage() {}
-
-func (x *LostRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostRotation.ProtoReflect.Descriptor instead.
-func (*LostRotation) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *LostRotation) GetTokenId() string {
-	if x != nil {
-		return x.TokenId
-	}
-	return ""
-}
-
-func (x *LostRotation) GetNewTokenId() string {
-	if x != nil {
-		return x.NewTokenId
-	}
-	return ""
-}
-
-func (x *LostRotation) GetCreatedSequence() uint64 {
-	if x != nil {
-		return x.CreatedSequence
-	}
-	return 0
-}
-
-func (x *LostRotation) GetCreateTime() int64 {
-	if x != nil {
-		return x.CreateTime
-	}
-	return 0
 }
 
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
@@ -1565,7 +1486,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"stateEpoch\x88\x01\x01B\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xfe\x03\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xc7\x03\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1576,20 +1497,12 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\vreplica_end\x18\a \x01(\v2\x1f.tessaly.logentry.v1.HistoryEndR\n" +
 	"replicaEnd\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x120\n" +
-	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage\x12;\n" +
-	"\trotations\x18\n" +
-	" \x03(\v2\x1d.tessaly.node.v1.LostRotationR\trotations\x12\x1f\n" +
+	"\x14has_replaced_storage\x18\t \x01(\bR\x12hasReplacedStorage\x12\x1f\n" +
 	"\vneeds_relay\x18\v \x01(\bR\n" +
 	"needsRelay\x12\x1f\n" +
 	"\vrelayed_for\x18\f \x01(\tR\n" +
-	"relayedFor\"\x97\x01\n" +
-	"\fLostRotation\x12\x19\n" +
-	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12 \n" +
-	"\fnew_token_id\x18\x02 \x01(\tR\n" +
-	"newTokenId\x12)\n" +
-	"\x10created_sequence\x18\x03 \x01(\x04R\x0fcreatedSequence\x12\x1f\n" +
-	"\vcreate_time\x18\x04 \x01(\x03R\n" +
-	"createTime2\xa3\x06\n" +
+	"relayedForJ\x04\b\n" +
+	"\x10\v2\xa3\x06\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
@@ -1616,7 +1529,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1638,74 +1551,72 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*ImportOffer)(nil),                  // 17: tessaly.node.v1.ImportOffer
 	(*ImportShardResponse)(nil),          // 18: tessaly.node.v1.ImportShardResponse
 	(*MergeRevocationsRequest)(nil),      // 19: tessaly.node.v1.MergeRevocationsRequest
-	(*LostRotation)(nil),                 // 20: tessaly.node.v1.LostRotation
-	nil,                                  // 21: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                                  // 22: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	nil,                                  // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	nil,                                  // 24: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	(*Node)(nil),                         // 25: tessaly.node.v1.Node
-	(*logentry.Position)(nil),            // 26: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),               // 27: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                     // 28: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                     // 29: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),                 // 30: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),         // 31: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),          // 32: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),                 // 33: tessaly.node.v1.WitnessLimit
+	nil,                                  // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                                  // 21: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	nil,                                  // 22: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	nil,                                  // 23: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	(*Node)(nil),                         // 24: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 25: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),               // 26: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 27: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 28: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 29: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 30: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 31: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 32: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	25, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	21, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	24, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	20, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	22, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	26, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	21, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	25, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
 	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	26, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	27, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	28, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	23, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	29, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	25, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	26, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	27, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	22, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	28, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
 	15, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	24, // 14: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	23, // 14: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
 	17, // 15: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	30, // 16: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	26, // 17: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	26, // 18: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	31, // 19: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	30, // 20: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	32, // 21: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	20, // 22: tessaly.node.v1.MergeRevocationsRequest.rotations:type_name -> tessaly.node.v1.LostRotation
-	7,  // 23: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	33, // 24: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 25: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 26: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 27: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 28: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 29: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	11, // 30: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	12, // 31: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	19, // 32: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	13, // 33: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	16, // 34: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	19, // 35: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 36: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 37: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 38: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 39: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	30, // 40: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	31, // 41: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	31, // 42: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	31, // 43: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	14, // 44: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	18, // 45: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	31, // 46: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	36, // [36:47] is the sub-list for method output_type
-	25, // [25:36] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	29, // 16: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	25, // 17: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	25, // 18: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	30, // 19: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	29, // 20: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	31, // 21: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	7,  // 22: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	32, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 24: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	3,  // 25: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	5,  // 26: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	8,  // 27: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	10, // 28: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	11, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	12, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	19, // 31: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	16, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	19, // 34: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 35: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	4,  // 36: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	6,  // 37: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	9,  // 38: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	29, // 39: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	30, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	30, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	30, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	14, // 43: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	18, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	30, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	35, // [35:46] is the sub-list for method output_type
+	24, // [24:35] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1722,7 +1633,7 @@ func file_internal_nodepb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

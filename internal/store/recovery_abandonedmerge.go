@@ -96,11 +96,6 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 	// What an included replica has beyond the shard's history never committed, and must not take effect now.
 	if !registry.IncludesHistory(recovery, end) {
 		for _, kind := range registry.LostRowKinds {
-			if kind == logentry.KindTokenRevocation {
-				if err := mergeRotations(view, recovery, merge); err != nil {
-					return err
-				}
-			}
 			if err := mergeRows(view, kind, end.GetPosition().GetCommitTime(), merge); err != nil {
 				return err
 			}
@@ -113,16 +108,6 @@ func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFu
 		}
 	}
 	_, err = merge(&nodepb.MergeRevocationsRequest{Complete: true, ReplicaEnd: end})
-	return err
-}
-
-func mergeRotations(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFunc) error {
-	rotations, err := registry.ListLostRotations(view, recovery)
-	for batch := range slices.Chunk(rotations, registry.MaxLostRotations) {
-		if err == nil {
-			_, err = merge(&nodepb.MergeRevocationsRequest{Rotations: batch})
-		}
-	}
 	return err
 }
 

@@ -49,12 +49,6 @@ func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevoc
 	if err != nil {
 		return nil, err
 	}
-	// The evaluation of a rotation scans the restore jobs, and a scan omits the entries that are not applied.
-	if len(request.GetRotations()) > 0 {
-		if err := s.waitForCommittedEntries(ctx, request.GetShard()); err != nil {
-			return nil, err
-		}
-	}
 	var row *logentry.RecoveryRow
 	task.ByteCount += request.SizeVT()
 	task.Evaluate = func(reader registry.Reader, environment registry.Environment) (outcome registry.Outcome, err error) {

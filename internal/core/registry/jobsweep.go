@@ -30,8 +30,7 @@ func (s *sweepStep) removeClosedJobs(scan *jobScan) {
 	for _, row := range rows {
 		// The scanned value may predate an entry that is not applied yet.
 		job := new(logentry.RestoreJobRow)
-		if s.getRow(row.GetKey(), job) && !IsRestoreJobOpen(job) && !job.GetBlocking() && job.GetCloseTime() < s.CommitTime-int64(ClosedJobRetention) &&
-			!s.mayRevertLostWrites(job) {
+		if s.getRow(row.GetKey(), job) && !IsRestoreJobOpen(job) && !job.GetBlocking() && job.GetCloseTime() < s.CommitTime-int64(ClosedJobRetention) {
 			s.deleteRow(row.GetKey())
 		}
 		scan.cursor = computeSuccessor(row.GetKey())

@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -28,12 +26,6 @@ func (f *fixture) loseWrites(write func()) (abandoned registrytest.Rows, recover
 	return abandoned, recovery
 }
 
-func (f *fixture) mergeRotations(abandoned registrytest.Rows, recovery *logentry.RecoveryRow) {
-	rotations, err := registry.ListLostRotations(abandoned, recovery)
-	require.NoError(f.t, err)
-	f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Rotations: rotations, Revocations: listRevocationRows(abandoned)})
-}
-
 func (f *fixture) evaluateOne(request *nodepb.WriteRequest) *tessalyv1.WriteResult {
 	request.FirstAttempt = true
 	outcome, err := registry.Evaluate(f, f.GetEnvironment(), request)
@@ -42,72 +34,100 @@ func (f *fixture) evaluateOne(request *nodepb.WriteRequest) *tessalyv1.WriteResu
 	return outcome.Results[0]
 }
 
-func TestAbandonedReplicaSendsOnlyTheLastReplacementOfARotatedToken(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	rotated, leaked, revoked := f.issue("a", time.Hour), f.issue("a", time.Hour), f.issue("a", time.Hour)
-	second, third, leakedReplacement, unrelated := f.generateID("a", time.Hour), f.generateID("a", time.Hour), f.generateID("a", time.Hour), ""
-	f.mergeRotations(f.loseWrites(func() {
-		f.write(rotateToken(rotated, second))
-		f.write(rotateToken(second, third))
-		f.write(rotateToken(leaked, leakedReplacement))
-		f.write(revokeToken(leakedReplacement), revokeToken(revoked))
-		unrelated = f.issue("a", time.Hour)
-	}))
-	require.Equal(t, stateActive, f.getToken(third).GetState())
-	for _, id := range []string{rotated, leaked, revoked} {
-		require.Equal(t, stateRevoked, f.getToken(id).GetState())
+// lostRotation is a rotation on account "a" that a recovery has lost.
+type lostRotation struct {
+	*fixture
+	old, replacement string
+	abandoned        registrytest.Rows
+}
+
+func loseRotation(t *testing.T, laterWrites ...func(*lostRotation)) *lostRotation {
+	r := &lostRotation{fixture: newFixture(t)}
+	r.write(createAccount("a"))
+	r.old, r.replacement = r.issue("a", time.Hour), r.generateID("a", time.Hour)
+	r.abandoned, _ = r.loseWrites(func() {
+		r.write(rotateToken(r.old, r.replacement))
+		for _, write := range laterWrites {
+			write(r)
+		}
+	})
+	return r
+}
+
+func (r *lostRotation) mergeFrom(copyName string) {
+	r.mergeRevocations(copyName, &nodepb.MergeRevocationsRequest{Revocations: listRevocationRows(r.abandoned)})
+	require.Nil(r.t, r.getToken(r.replacement), "a merge creates no token")
+}
+
+func (r *lostRotation) rotateTo(newID string) tessalyv1.ErrorReason {
+	return r.submit(operator, "", rotateToken(r.old, newID)).Results[0].GetError().GetReason()
+}
+
+func TestOnlyTheExactRepeatCompletesALostRotation(t *testing.T) {
+	for _, copyName := range []string{"", "a"} {
+		r := loseRotation(t)
+		r.mergeFrom(copyName)
+		require.Equal(t, stateRevoked, r.getToken(r.old).GetState())
+		// A gateway generates another token for each attempt.
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, r.rotateTo(r.generateID("a", time.Hour)))
+		r.advanceTime(registry.RequestRetention + time.Second)
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, r.rotateTo(r.generateID("a", time.Hour)))
+
+		require.Equal(t, committed, r.rotateTo(r.replacement))
+		require.Equal(t, stateActive, r.getToken(r.replacement).GetState())
+		require.Equal(t, stateRevoked, r.getToken(r.old).GetState())
+		r.write(deleteToken(r.replacement))
+		r.mergeFrom(copyName)
+		require.NotEqual(t, committed, r.rotateTo(r.replacement))
 	}
-	for _, id := range []string{second, leakedReplacement, unrelated} {
-		require.Nil(t, f.getToken(id))
+}
+
+func TestWithdrawalPreventsTheCompletionOfALostRotation(t *testing.T) {
+	const lost, beforeMerge, afterMerge = "lost", "before the merge", "after the merge"
+	always := []string{lost, beforeMerge, afterMerge}
+	for name, test := range map[string]struct {
+		withdraw func(*lostRotation)
+		moments  []string
+	}{
+		"replacement revoked": {func(r *lostRotation) { r.write(revokeToken(r.replacement)) }, always},
+		"replacement rotated": {func(r *lostRotation) { r.write(rotateToken(r.replacement, r.generateID("a", time.Hour))) }, []string{lost}},
+		"tokens revoked":      {func(r *lostRotation) { r.write(revokeAccountTokens("a")) }, always},
+		"account revoked":     {func(r *lostRotation) { r.write(revokeAccount("a")) }, always},
+		"prefix revoked":      {func(r *lostRotation) { r.write(revokePrefix("a")) }, always},
+		"old token revoked":   {func(r *lostRotation) { r.write(revokeToken(r.old)) }, always},
+		"old token deleted":   {func(r *lostRotation) { r.write(deleteToken(r.old)) }, []string{beforeMerge, afterMerge}},
+		"account disabled":    {func(r *lostRotation) { r.write(setDisabled("a", true)) }, []string{beforeMerge, afterMerge}},
+	} {
+		for _, moment := range test.moments {
+			t.Run(name+"/"+moment, func(t *testing.T) {
+				withdrawAt := func(current string, r *lostRotation) {
+					if current == moment {
+						test.withdraw(r)
+					}
+				}
+				for _, copyName := range []string{"", "a"} {
+					r := loseRotation(t, func(r *lostRotation) { withdrawAt(lost, r) })
+					withdrawAt(beforeMerge, r)
+					r.mergeFrom(copyName)
+					withdrawAt(afterMerge, r)
+					require.NotEqual(t, committed, r.rotateTo(r.replacement))
+					require.Nil(t, r.getToken(r.replacement))
+					require.NotEqual(t, stateActive, r.getToken(r.old).GetState())
+				}
+			})
+		}
 	}
 }
 
-func TestLostRotationDoesNotReplaceATokenThatWasRevokedSince(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
-	f.write(revokeToken(old))
-	f.mergeRotations(abandoned, recovery)
-	require.Nil(t, f.getToken(replacement))
-}
-
-func TestRepeatOfAMergedRotationIsNotRejected(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	f.mergeRotations(f.loseWrites(func() { f.write(rotateToken(old, replacement)) }))
-	rotate := func(newID string) *tessalyv1.WriteResult {
-		return f.evaluateOne(f.prepareRequest(operator, newID, rotateToken(old, newID)))
-	}
-	result := rotate(replacement)
-	require.Nil(t, result.GetError())
-	require.Equal(t, result.GetRevision(), f.getToken(replacement).GetRevision())
-	// A gateway generates another token for each attempt.
-	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, rotate(f.generateID("a", time.Hour)).GetError().GetReason())
-	f.advanceTime(registry.RequestRetention + time.Second)
-	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, rotate(f.generateID("a", time.Hour)).GetError().GetReason())
-}
-
-func TestVaultCopyCannotCreateATokenThroughARotation(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	rotation := &nodepb.LostRotation{TokenId: f.issue("a", time.Hour), NewTokenId: f.generateID("a", time.Hour)}
-	f.loseWrites(func() {})
-	_, _, err := registry.MergeRevocations(f, f.GetEnvironment(), &nodepb.MergeRevocationsRequest{Epoch: testEpoch, Rotations: []*nodepb.LostRotation{rotation}}, "a")
-	require.ErrorContains(t, err, "none from a vault copy")
-}
-
-// The shard cannot tell this copy's report from that of the previous test.
-func TestRotationThatOnlyAVaultCopyHasStaysAtomic(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	abandoned, _ := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
-	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: listRevocationRows(abandoned)})
-	require.Equal(t, stateRevoked, f.getToken(old).GetState())
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateActive, f.getToken(replacement).GetState()) })
+func TestMergedRotationRevokesADeletedTokenThatARestoreRecreates(t *testing.T) {
+	r := loseRotation(t)
+	target := maps.Clone(r.Rows)
+	r.write(deleteToken(r.old))
+	r.mergeFrom("")
+	r.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
+	r.completeJob("job", target)
+	require.Equal(t, stateRevoked, r.getToken(r.old).GetState())
+	require.Nil(t, r.getToken(r.replacement))
 }
 
 func TestQuarantineRefusesATokenIDThatMayPredateIt(t *testing.T) {
@@ -121,55 +141,4 @@ func TestQuarantineRefusesATokenIDThatMayPredateIt(t *testing.T) {
 		request.TokenGenerationTime = generationTime
 		require.Equal(t, isRefused, f.evaluateOne(request).GetError() != nil, "token_generation_time=%d", generationTime)
 	}
-}
-
-func TestLostRotationStaysAtomicWhileItsAccountIsDisabled(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
-	f.write(setDisabled("a", true))
-	f.mergeRotations(abandoned, recovery)
-	require.NotEqual(t, stateActive, f.getToken(replacement).GetState())
-	f.write(setDisabled("a", false))
-	require.Equal(t, stateRevoked, f.getToken(old).GetState())
-	require.Equal(t, stateActive, f.getToken(replacement).GetState())
-}
-
-// The abandoned replica has logged the revocation, which was never answered. The earlier token is still active after the later
-// one's issuance, so the revocation follows both and must cover both. After an acknowledged one, the later token is a replacement.
-func TestUnansweredNameRevocationThatIsMergedLateStaysAtomic(t *testing.T) {
-	for name, revocation := range map[string]*tessalyv1.Operation{"account tokens": revokeAccountTokens("a"), "prefix": revokePrefix("a")} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.write(createAccount("a"))
-			earlier := f.issue("a", time.Hour)
-			abandoned, _ := f.loseWrites(func() { f.write(revocation) })
-			later := f.issue("a", time.Hour)
-			require.Equal(t, stateActive, f.getToken(earlier).GetState())
-			f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Revocations: listRevocationRows(abandoned)})
-			earlierState, laterState := f.getToken(earlier).GetState(), f.getToken(later).GetState()
-			knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, earlierState.String(), laterState.String()) })
-		})
-	}
-}
-
-// The abandoned replica has logged the rotation, which was never answered. The deletion finds the token active, so the rotation
-// cannot precede it, and a rotation that follows it is rejected.
-func TestUnansweredRotationOfATokenThatWasDeletedSinceStaysAtomic(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a"))
-	old, replacement := f.issue("a", time.Hour), f.generateID("a", time.Hour)
-	target := maps.Clone(f.Rows)
-	abandoned, recovery := f.loseWrites(func() { f.write(rotateToken(old, replacement)) })
-	f.write(deleteToken(old))
-	f.mergeRotations(abandoned, recovery)
-	isReplaced := f.getToken(replacement) != nil
-	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
-	f.completeJob("job", target)
-	require.NotNil(t, f.getToken(old))
-	isRevoked := f.getToken(old).GetState() == stateRevoked
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, isReplaced, isRevoked, "only the rotation's revocation was merged")
-	})
 }

@@ -12,9 +12,6 @@ import (
 // maxVaultCopies bounds the names in a recovery row.
 const maxVaultCopies = 64
 
-// MaxLostRotations bounds those of one request, since each may copy a document of the largest size.
-const MaxLostRotations = 8
-
 // MergeRevocations evaluates revocations of earlier epochs, from the vault copy copyName or, if that is empty, from a
 // store's abandoned replica. It returns the resulting recovery row, and changes nothing if that has another epoch than
 // the request. See MayCopyMerge for when a copy is heard.
@@ -28,9 +25,6 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 	if err != nil {
 		return Outcome{}, nil, err
 	}
-	if count := len(request.GetRotations()); count > MaxLostRotations || count > 0 && copyName != "" {
-		return Outcome{}, nil, newArgumentError("rotations: count=%d, expected at most %d from a store, and none from a vault copy", count, MaxLostRotations)
-	}
 	if !MayCopyMerge(row, copyName) {
 		return Outcome{NeedsNoEntry: true}, row, r.requireNoneMissing(revocations, row, copyName)
 	}
@@ -38,13 +32,6 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsRepeat: true}, row, r.err
 	}
 	previous := proto.CloneOf(row)
-	for _, rotation := range request.GetRotations() {
-		isApplied, err := r.reapplyRotation(rotation, row)
-		if err != nil {
-			return Outcome{}, nil, err
-		}
-		row.Trusted = row.GetTrusted() && !isApplied
-	}
 	for _, revocation := range revocations {
 		// An earlier release may have started the epoch below the sequences of an abandoned one.
 		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) && !r.isDeletedIssuance(revocation) {

@@ -23,10 +23,11 @@ var LostRowKinds = append(slices.Clip(RevocationKinds), logentry.KindSecretID)
 type lostRevocation struct {
 	key      logentry.Key
 	sequence uint64
-	// commitTime, revokerPrefixes and requestHashes are those of logentry.RevocationRow.
+	// commitTime, revokerPrefixes, requestHashes and replacementID are those of logentry.RevocationRow.
 	commitTime      int64
 	revokerPrefixes []string
 	requestHashes   []uint64
+	replacementID   []byte
 	// secretID is the value of a KindSecretID row, which has no sequence.
 	secretID token.ID
 }
@@ -162,6 +163,7 @@ func decodeLostRevocation(row *logentry.Row) (lostRevocation, error) {
 	err = cmp.Or(err, value.UnmarshalVT(row.GetValue()), validateRevocationKey(key))
 	return lostRevocation{
 		key: key, sequence: value.GetSequence(), commitTime: value.GetCommitTime(), revokerPrefixes: value.GetRevokerPrefixes(), requestHashes: value.GetRequestHashes(),
+		replacementID: value.GetReplacementId(),
 	}, err
 }
 
@@ -200,7 +202,9 @@ func (r *restorer) reapplyRevocation(revocation lostRevocation) (name string) {
 		} else if r.isDisregarded(revocation) {
 			return ""
 		}
-		row.Reapplied = true
+		if row.Reapplied = true; len(revocation.replacementID) == len(id) {
+			row.ReplacementId = revocation.replacementID
+		}
 		r.putRow(logentry.IDKey(kind, id), row)
 		return marker.GetAccount()
 	}

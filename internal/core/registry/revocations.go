@@ -11,11 +11,7 @@ import (
 )
 
 func (e *evaluator) putRevocation(key []byte) {
-	row := &logentry.RevocationRow{Sequence: e.Sequence}
-	if logentry.KindOf(key) != logentry.KindTokenRevocation {
-		row.CommitTime = e.CommitTime
-	}
-	e.putRow(key, row)
+	e.putRow(key, &logentry.RevocationRow{Sequence: e.Sequence, CommitTime: e.CommitTime})
 }
 
 // revokeToken records a revocation whether or not the token exists, because a restore can recreate a

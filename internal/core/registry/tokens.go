@@ -151,15 +151,34 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 	if request.GetNewTokenId() == BuildUnusableID(old.id).String() {
 		return effect{}, apierror.New(reasonNotFound, "token_id=%s did not exist when its lifetime was read", old.id)
 	}
+	var revocation logentry.RevocationRow
+	committed, err := e.replaceToken(old, request, nil)
+	if err == nil || !e.getRow(logentry.IDKey(logentry.KindTokenRevocation, old.id), &revocation) || !revocation.GetReapplied() {
+		return committed, err
+	}
+	// A recovery merges only the revocation of a lost rotation, and the exact repeat issues its replacement. See
+	// journal/merge-only-adds-revocations.md.
+	committed, err = e.replaceToken(old, request, revocation.GetReplacementId())
+	// The result of an earlier attempt is lost too, so a rejection could be wrong.
+	if err != nil && apierror.ReasonOf(err) != tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE &&
+		e.CommitTime <= e.loadRecovery().GetMissingUntil()+int64(RequestRetention) {
+		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"token_id=%s is revoked by a write that a recovery had lost, which may be an earlier attempt of this rotation; issue a new token", old.id)
+	}
+	return committed, err
+}
+
+// replaceToken disregards the revocation of the old ID if the request names lostReplacementID.
+func (e *evaluator) replaceToken(old *tokenRecord, request *tessalyv1.RotateTokenRequest, lostReplacementID []byte) (effect, error) {
 	account := e.loadAccount(old.account)
 	facts := e.collectTokenFacts(e.collectOwnerFacts(old.account, old.uid, account.row), old)
+	if len(lostReplacementID) == len(old.id) && token.ID(lostReplacementID).String() == request.GetNewTokenId() {
+		facts.Revoked = false
+	}
 	if result, reason := validity.Decide(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
 		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
 		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
 	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
-		if committed, isAnswered, err := e.repeatLostRotation(old, request.GetNewTokenId()); isAnswered {
-			return committed, err
-		}
 		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
 	}
 	if facts.IsExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
@@ -176,7 +195,7 @@ func (e *evaluator) rotateToken(request *tessalyv1.RotateTokenRequest) (effect, 
 		return effect{}, newArgumentError("new_token_id=%s expired at %s, expected a replacement that is valid", id, id.Expiry().Time().Format(time.RFC3339))
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
-	e.putRevocation(logentry.IDKey(logentry.KindTokenRevocation, old.id))
+	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, old.id), &logentry.RevocationRow{Sequence: e.Sequence, ReplacementId: id[:]})
 	old.row.Imported, old.row.LifetimeSeconds = false, e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
