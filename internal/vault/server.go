@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,9 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
-	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
@@ -31,9 +28,6 @@ import (
 // short-lived buffers, so a smaller heap is returned to the system and faulted in again many times a second.
 const HeapHeadroomBytes = 128 << 20
 
-// maxMonitoringBytes admits about 4,000 connections to the HTTP listener.
-const maxMonitoringBytes = 64 << 20
-
 // Server is one vault node.
 type Server struct {
 	config      *setup.Config
@@ -43,6 +37,7 @@ type Server struct {
 	archive     *history.Archive
 	stores      *ingest.Stores
 	ingester    *ingest.Ingester
+	monitor     *monitor
 	// connections has one connection to each other vault node, by name.
 	connections                map[string]*grpc.ClientConn
 	grpcListener, httpListener net.Listener
@@ -50,11 +45,11 @@ type Server struct {
 	closers []func() error
 }
 
-// Open binds the listeners and recovers the archive, which takes long if the index must be rebuilt. The caller
-// must call Run, which releases them.
+// Open binds the listeners and recovers the archive, which takes long if the index must be rebuilt. It answers
+// probes meanwhile. The caller must call Run, which releases them.
 func Open(ctx context.Context, config *setup.Config, clock retention.Clock, logger *slog.Logger) (*Server, error) {
 	s := &Server{config: config, clock: config.Testing.WrapClock(clock, logger), logger: logger, connections: map[string]*grpc.ClientConn{}}
-	for _, step := range []func(context.Context) error{s.loadCredentials, s.bindListeners, s.openArchive, s.createIngester} {
+	for _, step := range []func(context.Context) error{s.loadCredentials, s.bindListeners, s.startMonitor, s.openArchive, s.createIngester} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, s.close())
 		}
@@ -64,11 +59,12 @@ func Open(ctx context.Context, config *setup.Config, clock retention.Clock, logg
 
 // Run ingests and serves until ctx ends, or a listener or the index fails.
 func (s *Server) Run(ctx context.Context) error {
+	s.monitor.setStartStep("loading the restore approvals")
 	restores, err := newRestoreService(s)
 	if err != nil {
 		return errors.Join(err, s.close())
 	}
-	grpcServer, httpServer := newGRPCServer(s.credentials), s.newHTTPServer()
+	grpcServer := newGRPCServer(s.credentials)
 	vaultv1.RegisterVaultServiceServer(grpcServer, &vaultService{server: s})
 	vaultv1.RegisterRecoveryServiceServer(grpcServer, &recoveryService{server: s})
 	vaultv1.RegisterAuditServiceServer(grpcServer, &auditService{server: s})
@@ -76,22 +72,18 @@ func (s *Server) Run(ctx context.Context) error {
 	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive, Retention: s.config.Retention.Duration})
 	s.archive.KeepHistoryFrom(restores.manager.FindOldestTargetTime)
 	inheritance := newPolicyInheritance(s)
+	s.monitor.completeStart(s)
 
 	s.logger.Info("vault node started", "version", buildinfo.GetVersion(), "copy", s.config.GetSelf().Zone, "grpc_address", s.grpcListener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { s.credentials.Watch(ctx, s.logger); return nil })
 	group.Go(func() error { return s.archive.WaitForFailure(ctx) })
 	group.Go(func() error { inheritance.run(ctx); return nil })
 	group.Go(func() error { s.ingester.Run(ctx); return nil })
 	group.Go(func() error { restores.manager.Run(ctx); return nil })
 	group.Go(func() error { return ignoreError(grpcServer.Serve(s.grpcListener), grpc.ErrServerStopped) })
-	// Half of the share stays free for segments and for the object store.
-	httpListener := connlimit.Listener{Listener: s.httpListener, Limiter: connlimit.NewLimiter(openfiles.ReadShares().Connections/2, maxMonitoringBytes)}
-	group.Go(func() error { return ignoreError(httpServer.ServeTLS(httpListener, "", ""), http.ErrServerClosed) })
 	group.Go(func() error {
-		<-ctx.Done()
-		grpcServer.Stop()
-		return httpServer.Close()
+		defer grpcServer.Stop()
+		return s.monitor.waitForFailure(ctx)
 	})
 	return errors.Join(group.Wait(), s.close())
 }
@@ -126,7 +118,7 @@ func (s *Server) openArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.Clock, options.Logger = s.clock, s.logger
+	options.Clock, options.Logger, options.ReportProgress = s.clock, s.logger, s.monitor.setStartStep
 	if s.archive, err = history.Open(ctx, options); err != nil {
 		return err
 	}

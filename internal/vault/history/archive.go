@@ -58,6 +58,8 @@ type Options struct {
 	MaintenanceRate int64
 	// AcceptsLostManifests opens a shard whose newest manifests the object store lacks, and signs their loss.
 	AcceptsLostManifests bool
+	// ReportProgress, if set, is told what Open is doing. It is called concurrently.
+	ReportProgress func(step string)
 }
 
 // Archive is the history of one node's shards. It is safe for concurrent use.
@@ -88,6 +90,7 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 			return nil, fmt.Errorf("open archive: %w", err)
 		}
 	}
+	options.reportProgress("opening the index")
 	index, err := openIndex(options)
 	if err != nil {
 		return nil, err
@@ -103,6 +106,7 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 }
 
 func (a *Archive) openShards(ctx context.Context) error {
+	a.options.reportProgress("finding the newest manifests")
 	numbers, err := listShards(ctx, a.options)
 	for index := 0; err == nil && index < len(numbers); index++ {
 		err = a.checkShardIsStored(ctx, numbers[index])
@@ -198,6 +202,12 @@ func (a *Archive) Close() error {
 		}
 	}
 	return a.index.close()
+}
+
+func (o *Options) reportProgress(format string, args ...any) {
+	if o.ReportProgress != nil {
+		o.ReportProgress(fmt.Sprintf(format, args...))
+	}
 }
 
 func (o *Options) ownsShard(shard uint32) bool { return o.OwnsShard == nil || o.OwnsShard(shard) }

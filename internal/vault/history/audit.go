@@ -35,6 +35,8 @@ type auditor struct {
 	// state says which segments are needed.
 	state        *vaultpb.ShardState
 	checkSegment func(*vaultpb.Segment) error
+	// recordProgress, if set, is called after each intact manifest and its segment.
+	recordProgress func(*signedManifest) error
 
 	damage        []Damage
 	extents       []*vaultpb.Extent
@@ -61,6 +63,9 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 		}
 		if previous = manifest; err == nil && isSegmentNeeded(a.state, manifest.GetSegment()) {
 			object, err = locateSegmentObject(manifest.GetSegment()).Name, a.addSegment(manifest.GetSegment())
+		}
+		if err == nil && a.recordProgress != nil {
+			err = a.recordProgress(manifest)
 		}
 		if isDamage(err) {
 			a.damage = append(a.damage, Damage{Manifest: number, Object: object, Err: err})

@@ -3,8 +3,10 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -63,6 +65,8 @@ func (v *verifier) resetForeignIndex(ctx context.Context) (indexed uint64, err e
 func (v *verifier) checkIndexedManifest(ctx context.Context, number uint64, hash []byte) error {
 	manifest, err := v.options.readManifest(ctx, v.number, number)
 	switch {
+	case errors.Is(err, objectstore.ErrUnreadable) && bytes.Equal(v.chain.newest.computeHash(), hash):
+		return nil // The checkpoint proves the index, so one failed read causes no rebuild.
 	case err != nil || bytes.Equal(manifest.computeHash(), hash):
 		return err
 	case len(hash) > 0:

@@ -13,6 +13,7 @@ import (
 	"path"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -64,6 +65,7 @@ const (
 	tablePrefixSize        = 3
 	stampSize              = 8
 	locationSize           = 12
+	replayFlushInterval    = 2 * time.Second
 )
 
 // dataKeyKey holds the wrapped key of the index's values. No shard has its prefix.
@@ -76,6 +78,8 @@ type index struct {
 	database  *pebble.DB
 	cipher    cipher.AEAD
 	bytesRead atomic.Int64
+	// replayFlushTime is the monotonic time of the last flush by saveReplayProgress, or of the start.
+	replayFlushTime atomic.Int64
 	// stopPacing must be called before database is closed.
 	stopPacing func()
 
@@ -104,6 +108,7 @@ func openIndex(options Options) (*index, error) {
 	directory := path.Join(options.Directory, indexDirectory)
 	opened := &index{options: options, disk: &spaceWaitingFS{FS: options.FS}}
 	opened.usable, opened.fail = context.WithCancelCause(context.Background())
+	opened.replayFlushTime.Store(int64(options.Clock.Monotonic()))
 	pacer := newCompactionPacer(opened.disk)
 	pebbleOptions := &pebble.Options{
 		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize, MaxOpenFiles: openfiles.ReadShares().Database,
@@ -201,6 +206,16 @@ func (x *index) getIndexedManifest(shard uint32) (number uint64, hash []byte, er
 func (x *index) setIndexedManifest(manifest *signedManifest) error {
 	value := append(binary.AppendUvarint(nil, manifest.GetNumber()), manifest.computeHash()...)
 	return x.database.Set(encodeNumberKey(manifest.GetShard(), tableCounters, counterIndexedManifest), value, pebble.NoSync)
+}
+
+// saveReplayProgress is setIndexedManifest, and bounds the work that a crash loses to about replayFlushInterval.
+func (x *index) saveReplayProgress(manifest *signedManifest) error {
+	err := x.setIndexedManifest(manifest)
+	now, flushTime := int64(x.options.Clock.Monotonic()), x.replayFlushTime.Load()
+	if err == nil && now-flushTime >= int64(replayFlushInterval) && x.replayFlushTime.CompareAndSwap(flushTime, now) {
+		_, err = x.database.AsyncFlush()
+	}
+	return err
 }
 
 func (x *index) deleteShard(shard uint32) error {

@@ -108,6 +108,14 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
 		return v.segments.indexSegment(ctx, descriptor)
 	}}
+	replay.recordProgress = func(manifest *signedManifest) error {
+		v.options.reportProgress("rebuilding the index: shard=%d manifest=%d last_manifest=%d", v.number, manifest.GetNumber(), last)
+		// After a crash, the next replay must find the damage again.
+		if len(replay.damage) > 0 {
+			return nil
+		}
+		return v.archive.index.saveReplayProgress(manifest)
+	}
 	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
 		return err
 	}

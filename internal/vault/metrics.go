@@ -1,25 +1,14 @@
 package vault
 
 import (
-	"crypto/tls"
-	"fmt"
-	"log/slog"
-	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/base/buildinfo"
-	"github.com/tessaly/registry/internal/pki/pkimetrics"
 )
-
-const httpTimeout = 30 * time.Second
 
 var (
 	sequenceMetric = prometheus.NewDesc("tessaly_vault_archived_sequence", "Newest durable entry.", []string{"shard"}, nil)
@@ -31,37 +20,6 @@ var (
 	readMetric     = prometheus.NewDesc("tessaly_vault_read_bytes_total", "Bytes that history queries have read.", []string{"source"}, nil)
 	freeMetric     = prometheus.NewDesc("tessaly_vault_free_bytes", "Free space on the data directory's file system.", nil, nil)
 )
-
-// newHTTPServer serves probes and metrics, which reveal no history and need no certificate. A certificate that
-// a caller does present must be of the vault CA.
-func (s *Server) newHTTPServer() *http.Server {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector{s}, pkimetrics.NewCollector(s.credentials), buildinfo.NewCollector(),
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
-	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if !s.ingester.IsInitialized() {
-			http.Error(response, "waiting for a store to describe the cluster", http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(response, "ok")
-	})
-
-	tlsConfig := s.credentials.VaultServerConfig()
-	verifyCertificate := tlsConfig.VerifyConnection
-	tlsConfig.ClientAuth, tlsConfig.VerifyConnection = tls.RequestClientCert, func(state tls.ConnectionState) error {
-		if len(state.PeerCertificates) == 0 {
-			return nil
-		}
-		return verifyCertificate(state)
-	}
-	return &http.Server{
-		Handler: mux, TLSConfig: tlsConfig, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-	}
-}
 
 // statusCollector derives the metrics from the node's status at each scrape, so the two cannot disagree.
 type statusCollector struct{ server *Server }
