@@ -25,8 +25,8 @@ func isDefinite(answer *tessalyv1.CheckResponse) bool {
 	return answer.Result == tessalyv1.CheckResult_CHECK_RESULT_VALID || answer.Result == tessalyv1.CheckResult_CHECK_RESULT_INVALID
 }
 
-// convertAnswer returns the result of a check with that requirement. If the gateway has not confirmed the requirement, as
-// one of the first release never does, the client applies the same rule to the token's attributes.
+// convertAnswer returns the result of a check with that requirement. If the gateway has not confirmed the requirement,
+// the client applies the same rule to the token's attributes, so that a server that ignores it admits nobody.
 func convertAnswer(answer *tessalyv1.CheckResponse, requirement registry.Requirement) CheckResult {
 	if !answer.RequirementMet {
 		requirement.Apply(answer)

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // restoreJobIDLength is the number of base-32 digits in a generated job ID.
@@ -53,10 +52,6 @@ func (c *Client) OpenRestore(ctx context.Context, jobID string, restore Restore)
 		return nil, newError(ReasonInvalidArgument, "job_id is empty, expected an ID such as that of GenerateRestoreJobID")
 	}
 	request := &tessalyv1.OpenRestoreRequest{JobId: jobID, Specification: restore.BuildSpecification(), AllowUnboundedRange: restore.AllowUnboundedRange}
-	// A gateway of the first release does not check this.
-	if err := registry.ValidateRestoreBounds(request); err != nil {
-		return nil, newError(ReasonInvalidArgument, "%v", err)
-	}
 	return c.getRestoreService().OpenRestore(ctx, request)
 }
 

@@ -66,7 +66,7 @@ type DescribeFeedResponse struct {
 	Replicas   []*FeedReplica         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The shards whose replicas cannot serve yet, and may have entries.
 	UnverifiedShards []uint32 `protobuf:"varint,5,rep,packed,name=unverified_shards,json=unverifiedShards,proto3" json:"unverified_shards,omitempty"`
-	// shard_epochs[i] is the epoch of shard i in the store's topology. An earlier release sends none.
+	// shard_epochs[i] is the epoch of shard i in the store's topology.
 	ShardEpochs []uint64 `protobuf:"varint,12,rep,packed,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
 	// The latest time that the cluster's clocks allow, in Unix nanoseconds. It is zero if the store has compared none.
 	LatestTime int64 `protobuf:"fixed64,20,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
@@ -431,7 +431,7 @@ type AcknowledgeArchiveRequest struct {
 	Sequences map[uint32]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The newest archived position by shard, also after an open gap and during a fork. It releases no entry.
 	Heads map[uint32]*logentry.Position `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Absent if the node cannot measure its disks, or is of an earlier release.
+	// Absent if the node cannot measure its disks.
 	Space *ArchiveSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	// The node's configuration lists no other copy.
 	OnlyCopy bool `protobuf:"varint,4,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`

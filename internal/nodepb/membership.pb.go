@@ -120,14 +120,13 @@ type ProbeResponse struct {
 	Backlogs map[uint32]*ArchiveBacklog `protobuf:"bytes,13,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// An fsync of the Raft log has been running for two election timeouts.
 	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	// backlogs is complete. An earlier release leaves both unset.
-	DescribesBacklogs bool `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
-	// An earlier release leaves it unset.
-	Space *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
+	// backlogs is complete.
+	DescribesBacklogs bool        `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
+	Space             *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
 	// The provisional ones are those that the vault has reported to this store.
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
-	// is none, and zero from an earlier release.
+	// is none.
 	AgreedTime int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
 	// Absent from a gateway, and from a store below format level 5.
 	ComparedShards *ComparedShards `protobuf:"bytes,50,opt,name=compared_shards,json=comparedShards,proto3" json:"compared_shards,omitempty"`

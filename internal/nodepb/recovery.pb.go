@@ -67,7 +67,7 @@ type InspectGroupsResponse struct {
 	// What the node's gateway has received, and what vault copies have reported to its store.
 	GatewayPositions []*WitnessedPosition `protobuf:"bytes,5,rep,name=gateway_positions,json=gatewayPositions,proto3" json:"gateway_positions,omitempty"`
 	VaultPositions   []*WitnessedPosition `protobuf:"bytes,6,rep,name=vault_positions,json=vaultPositions,proto3" json:"vault_positions,omitempty"`
-	// The store's release sends the revocations of its abandoned replicas.
+	// Set by every store, because the previous release requires it.
 	MergesRevocations bool `protobuf:"varint,7,opt,name=merges_revocations,json=mergesRevocations,proto3" json:"merges_revocations,omitempty"`
 	// The shards of which the store has a replica of an earlier epoch whose revocations it has not sent, with the reason.
 	UnmergedShards map[uint32]string `protobuf:"bytes,8,rep,name=unmerged_shards,json=unmergedShards,proto3" json:"unmerged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1118,7 +1118,7 @@ type ImportOffer struct {
 	Position *logentry.Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// The newest archived position, which the epoch must start above. After damage it is beyond position.
 	Head *logentry.Position `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	// The epoch that position belongs to. Absent from an earlier release.
+	// The epoch that position belongs to.
 	StateEpoch    *uint64 `protobuf:"varint,6,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1699,7 +1699,7 @@ func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Asks for a validity snapshot in packed_rows. A store of the first release sends rows instead.
+	// Set for every validity snapshot, because the previous release requires it.
 	AcceptsPackedRows bool `protobuf:"varint,2,opt,name=accepts_packed_rows,json=acceptsPackedRows,proto3" json:"accepts_packed_rows,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -108,24 +108,13 @@ func (s *Store) ListReachableCopies() (names []string, isComplete bool) {
 	return names, now-c.startTime >= copyContactTimeout
 }
 
-// ListArchivedPositions returns the positions that vault copies have reported since the store started. A copy of an
-// earlier release reports only the sequences that it acknowledges.
+// ListArchivedPositions returns the heads that vault copies have reported since the store started.
 func (s *Store) ListArchivedPositions() (positions []*nodepb.WitnessedPosition) {
-	addPosition := func(copyName string, shard uint32, position *logentry.Position) {
-		positions = append(positions, &nodepb.WitnessedPosition{Shard: shard, Witness: "vault:" + copyName, Position: position})
-	}
 	s.copyReports.mutex.Lock()
+	defer s.copyReports.mutex.Unlock()
 	for _, report := range s.copyReports.reports {
 		for shard, head := range report.heads {
-			addPosition(report.name, shard, head)
-		}
-	}
-	s.copyReports.mutex.Unlock()
-	s.archive.mutex.Lock()
-	defer s.archive.mutex.Unlock()
-	for copyName, sequences := range s.archive.sequences {
-		for shard, sequence := range sequences {
-			addPosition(copyName, shard, &logentry.Position{Sequence: sequence})
+			positions = append(positions, &nodepb.WitnessedPosition{Shard: shard, Witness: "vault:" + report.name, Position: head})
 		}
 	}
 	return positions

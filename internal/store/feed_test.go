@@ -187,12 +187,6 @@ func TestSnapshotsAndDescription(t *testing.T) {
 
 	validity, err := leader.shards.ReadValiditySnapshot(newContext(t), &nodepb.SnapshotRequest{})
 	require.NoError(t, err)
-	counts := countRows(receiveChunks(t, validity))
-	require.Equal(t, 80, counts[logentry.KindAccount])
-	require.Zero(t, counts[logentry.KindAccountDocument])
-
-	validity, err = leader.shards.ReadValiditySnapshot(newContext(t), &nodepb.SnapshotRequest{AcceptsPackedRows: true})
-	require.NoError(t, err)
 	unpacked := new(nodepb.SnapshotChunk)
 	for _, chunk := range receiveChunks(t, validity) {
 		require.Empty(t, chunk.GetRows())
@@ -202,7 +196,9 @@ func TestSnapshotsAndDescription(t *testing.T) {
 			return nil
 		}))
 	}
-	require.Equal(t, 80, countRows([]*nodepb.SnapshotChunk{unpacked})[logentry.KindAccount])
+	counts := countRows([]*nodepb.SnapshotChunk{unpacked})
+	require.Equal(t, 80, counts[logentry.KindAccount])
+	require.Zero(t, counts[logentry.KindAccountDocument])
 
 	image, err := leader.feed.ReadImage(newContext(t), &nodepb.SnapshotRequest{})
 	require.NoError(t, err)

@@ -16,7 +16,6 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store/statedb"
-	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )
@@ -105,10 +104,6 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 }
 
 func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, stream nodepb.ShardService_ReadValiditySnapshotServer) error {
-	// Only a gateway of the first release asks for unpacked rows. It calls every imported token malformed, so it must not become ready.
-	if !request.GetAcceptsPackedRows() && topology.ComputeFormatLevel(s.store.options.Topology.Get()) >= logentry.AliasFormatLevel {
-		return status.Error(codes.FailedPrecondition, "the cluster may have imported tokens, which this gateway's release does not know: upgrade it")
-	}
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
 		state, err := view.ReadAppliedState()
 		if err != nil {
@@ -127,7 +122,7 @@ func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, str
 			}
 			return stream.Send(chunk)
 		}
-		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: request.GetAcceptsPackedRows()}, send)
+		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: true}, send)
 	})
 }
 

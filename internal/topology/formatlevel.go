@@ -38,14 +38,9 @@ func ComputeFormatLevel(current *nodepb.Topology) (level uint32) {
 // CheckFormatLevel returns a FAILED_PRECONDITION error if a node with level may neither join the cluster nor connect to it. The
 // required level never falls, because every change of the topology passes this check, and each node stores the topology.
 func CheckFormatLevel(current *nodepb.Topology, name string, level uint32) error {
-	if expected := ComputeRequiredFormatLevel(current); level < expected {
+	if expected := max(ComputeFormatLevel(current), logentry.MinPeerFormatLevel); level < expected {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
 			"node=%q has format_level=%d, expected at least %d: its executable is too old for this cluster; upgrade it", name, level, expected)
 	}
 	return nil
-}
-
-// ComputeRequiredFormatLevel returns the lowest format level that CheckFormatLevel accepts.
-func ComputeRequiredFormatLevel(current *nodepb.Topology) uint32 {
-	return max(ComputeFormatLevel(current), logentry.MinPeerFormatLevel)
 }

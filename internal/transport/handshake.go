@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 
 	"google.golang.org/grpc/peer"
 
@@ -44,7 +45,10 @@ func (c *Connection) newClientConfig(identity *pki.Credentials, protocols ...str
 		if err := verifyIdentity(state); err != nil {
 			return err
 		}
-		return checkPeerFormatLevel(c.members, c.name, state.NegotiatedProtocol)
+		if err := checkPeerFormatLevel(c.members, c.name, state.NegotiatedProtocol); err != nil {
+			return errors.New(err.Error()) // gRPC would report a wrapped status as INTERNAL instead of UNAVAILABLE.
+		}
+		return nil
 	}
 	return config
 }

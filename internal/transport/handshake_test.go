@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tessaly/registry/internal/nodepb"
@@ -92,11 +94,15 @@ func TestEarlierExecutableIsRefusedInBothDirections(t *testing.T) {
 			pool := NewPool(c.newCredentials, c.members, map[string]string{"new": c.newAddress, "old": c.serve(oldServer.Serve, oldServer.Stop)})
 			t.Cleanup(func() { require.NoError(t, pool.Close()) })
 
-			for _, err := range []error{c.callAsEarlierRelease(c.oldCredentials), c.checkHealth(pool.DialNode("old", LaneControl))} {
+			for code, err := range map[codes.Code]error{
+				codes.FailedPrecondition: c.callAsEarlierRelease(c.oldCredentials),
+				codes.Unavailable:        c.checkHealth(pool.DialNode("old", LaneControl)),
+			} {
 				if test.expectedError == "" {
 					require.NoError(t, err)
 				} else {
 					require.ErrorContains(t, err, test.expectedError)
+					require.Equal(t, code, status.Code(err))
 				}
 			}
 			require.NoError(t, c.checkHealth(pool.DialNode("new", LaneControl)), "the current executable, whatever it has published")

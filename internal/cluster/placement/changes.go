@@ -54,11 +54,12 @@ func applyChange(view *clusterView, change *nodepb.TopologyChange) (*nodepb.Topo
 // checkFormatLevel refuses a new or changed member below the level that the cluster requires. An unchanged member may have
 // been down since an earlier release.
 func checkFormatLevel(current, next *nodepb.Topology) error {
-	expected := topology.ComputeRequiredFormatLevel(current)
 	for _, node := range next.Nodes {
-		if previous := findNode(current, node.Name); node.FormatLevel < expected && (previous == nil || previous.FormatLevel != node.FormatLevel) {
-			return apierror.New(reasonPrecondition, "node=%q has format_level=%d, expected at least %d: upgrade it first",
-				node.Name, node.FormatLevel, expected)
+		if previous := findNode(current, node.Name); previous != nil && previous.FormatLevel == node.FormatLevel {
+			continue
+		}
+		if err := topology.CheckFormatLevel(current, node.Name, node.FormatLevel); err != nil {
+			return err
 		}
 	}
 	return nil

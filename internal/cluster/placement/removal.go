@@ -92,7 +92,7 @@ func requireArchivedLog(view *clusterView, node *nodepb.Node) error {
 		return apierror.New(reason, "node %q keeps entries of shards=%v that the vault has not archived: wait with 'tessaly cluster drain-node %s'",
 			node.Name, shards, node.Name)
 	default:
-		return apierror.New(reason, "node %q is down or not upgraded, and may have the only entries of shards=%v that the vault has not archived: "+
+		return apierror.New(reason, "node %q is down, and may have the only entries of shards=%v that the vault has not archived: "+
 			"let the vault catch up first", node.Name, shards)
 	}
 }

@@ -57,6 +57,9 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	if offer.GetShardCount() != current.GetShardCount() || offer.GetShard() >= current.GetShardCount() {
 		return apierror.New(reasonPrecondition, "offer has shard=%d shard_count=%d, but the cluster has shard_count=%d", offer.GetShard(), offer.GetShardCount(), current.GetShardCount())
 	}
+	if offer.StateEpoch == nil {
+		return apierror.New(reasonPrecondition, "the offer of copy=%s has no state_epoch; upgrade that copy", caller.Copy)
+	}
 	group, placed := store.GetGroup(offer.Shard), current.Shards[offer.Shard]
 	m.groupMutexes[group].Lock()
 	defer m.groupMutexes[group].Unlock()

@@ -6,6 +6,3 @@ const FormatLevel = 5
 
 // MinPeerFormatLevel is the FormatLevel of the previous release, the only one from which a rolling upgrade can start.
 const MinPeerFormatLevel = 4
-
-// AliasFormatLevel is the first FormatLevel with KindAlias.
-const AliasFormatLevel = 1

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -63,7 +61,7 @@ func (f *follower) withdrawUnneededEpoch(ctx context.Context) error {
 	return nil
 }
 
-// readLiveRecovery returns nil if the stores have an earlier release.
+// readLiveRecovery returns the recovery row of the first replica that answers.
 func (f *follower) readLiveRecovery(ctx context.Context) (row *logentry.RecoveryRow, err error) {
 	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
 	defer cancel()
@@ -73,9 +71,6 @@ func (f *follower) readLiveRecovery(ctx context.Context) (row *logentry.Recovery
 		if row, err = replica.Store.feed.ReadRecovery(ctx, &nodepb.ReadRecoveryRequest{Shard: f.shard.GetNumber()}); err == nil {
 			return row, nil
 		}
-	}
-	if status.Code(err) == codes.Unimplemented {
-		err = nil
 	}
 	return nil, err
 }

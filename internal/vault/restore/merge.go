@@ -208,7 +208,7 @@ func (c *comparison) waitForEveryCopy(ctx context.Context, find FindLeaderFunc) 
 	}
 }
 
-// readRecovery returns the leader's recovery row or, if that reports no epoch, as an earlier release does, the archived one.
+// readRecovery returns the leader's recovery row or, if that reports no epoch, the archived one.
 func (c *comparison) readRecovery(ctx context.Context, find FindLeaderFunc) (*logentry.RecoveryRow, error) {
 	request := &nodepb.MergeRevocationsRequest{Shard: c.shard.GetNumber()}
 	if err := find.retryOnLeader(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, leader Leader) error {
