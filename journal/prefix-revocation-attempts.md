@@ -73,3 +73,6 @@ is right only with them, and because the rule for upgrades rests on them. They a
 `TestRepeatOfAnInterruptedPrefixRevocationCoversTheTokensBetweenItsCalls` and `TestAcceptanceAsksAboutUndatedPrefixRevocations` run on
 processes, and both failed before the change. `TestConcurrentCallsOfAPrefixRevocationAgreeAndSpareTheirReplacements` covers the race above, and
 `TestPrefixRevocationOfAnotherShardCoversADeletedToken` the merge.
+
+The first also passed three times in a half-upgraded cluster, where a gateway and a store of the third release took the first call. That
+variant needs the released executable, and is not in the suite.
