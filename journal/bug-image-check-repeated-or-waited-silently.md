@@ -1,5 +1,7 @@
 # The check of an image repeated for ever, or waited without an alarm
 
+This mechanism and its tests were later replaced by [unverified history](unverified-history.md).
+
 **Found by** a model-run review, and reproduced in unit tests.
 
 **Cause.**

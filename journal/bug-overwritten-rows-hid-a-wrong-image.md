@@ -1,5 +1,7 @@
 # Later writes hid the rows that an image lacked
 
+This mechanism and its tests were later replaced by [unverified history](unverified-history.md).
+
 **Found by** a model-run review of the argument that [an overwritten wrong row](bug-wrong-image-confirmed-itself.md) cannot be found, and reproduced with a vault node in a test process.
 
 **How it showed.** An image lacked an account that was updated later. The state after that update equalled the stores', so the only copy signed the image, and a restore to before the update would have deleted the account.

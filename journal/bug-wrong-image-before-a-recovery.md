@@ -1,5 +1,7 @@
 # The comparison across a gap misjudged images
 
+This mechanism and its tests were later replaced by [unverified history](unverified-history.md).
+
 **Found by** an independent model-run test of upgrades, and a model-run review of the same code.
 
 **How it showed.**

@@ -1,5 +1,7 @@
 # A wrong image was confirmed by a copy of itself
 
+This mechanism and its tests were later replaced by [unverified history](unverified-history.md).
+
 **Found by** an independent model-run test of [the comparison between copies](bug-wrong-image-without-earlier-history.md).
 
 **How it showed.** An earlier release built a wrong image on a divided copy, lost the history before it, and refilled the other copies from it. After the upgrade all copies agreed,

@@ -1,5 +1,7 @@
 # A wrong image without earlier history was never detected
 
+This mechanism and its tests were later replaced by [unverified history](unverified-history.md).
+
 **Found by** a model-run review of [the fix for divided copies](bug-index-of-another-chain.md), and shown with vault nodes in one test process.
 
 **How it showed.** An earlier release could build a wrong image. If the history before it had expired or was lost, restores used it, and later images were checked against it.
