@@ -233,4 +233,5 @@ func TestRestoreRecreatesTheRecordsOfTokensThatWereRevokedByDigest(t *testing.T)
 	list, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(list), deletedFirst.TokenID)
+	require.NotContains(t, string(list), "revoked_by_others")
 }

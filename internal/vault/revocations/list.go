@@ -423,6 +423,8 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	byWildcard, err := l.listCoveringWildcards(ctx, key, &row)
 	if err != nil {
 		return err
+	} else if len(byWildcard) > 0 {
+		byID = slices.DeleteFunc(byID, func(version *history.Version) bool { return !l.isSuspect(version) && isDerivedRevocation(version) })
 	}
 	revocation, others := l.selectRevocation(slices.Concat(covering, byID, byWildcard))
 	if revocation == nil {

@@ -63,3 +63,10 @@ func (l *revocationLister) listCoveringWildcards(ctx context.Context, key logent
 	}
 	return covering, err
 }
+
+// isDerivedRevocation reports whether a shard has written the revocation of an ID only because another one covers that token.
+func isDerivedRevocation(version *history.Version) bool {
+	var row logentry.RevocationRow
+	return version.Operation == logentry.OperationType_OPERATION_TYPE_RESTORE && row.UnmarshalVT(version.Value) == nil &&
+		row.GetSequence() == version.Sequence && !row.GetReapplied()
+}
