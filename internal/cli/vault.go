@@ -213,6 +213,8 @@ func (c *vaultClient) describeError(copyName string, err error) error {
 	}
 	err = fmt.Errorf("vault copy %s: %w", copyName, err)
 	switch {
+	case status.Code(err) == codes.InvalidArgument:
+		return withExitCode(exitUsage, err)
 	case status.Code(err) != codes.Unavailable:
 		return err
 	case c.role.Domain() != pki.DomainVault:

@@ -17,7 +17,6 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/vault/anomaly"
-	"github.com/tessaly/registry/internal/vault/history"
 )
 
 const (
@@ -102,8 +101,9 @@ func (f *timelineFlags) buildRequest() (*vaultv1.GetTimelineRequest, error) {
 	if !isValid || length < time.Second {
 		return nil, newUsageError("--last=%q, expected at least 1s, with the units d, h, m or s", f.last)
 	}
-	request := &vaultv1.GetTimelineRequest{StartSecond: max(end.Add(-length).Unix()+1, 0), EndSecond: end.Unix(), Prefix: f.prefix}
-	return request, withExitCode(exitUsage, history.ValidateActivityPrefix(f.prefix))
+	return &vaultv1.GetTimelineRequest{
+		StartSecond: max(end.Add(-length).Unix()+1, 0), EndSecond: end.Unix(), Prefix: f.prefix, Principal: f.principal, Operation: f.operation,
+	}, nil
 }
 
 func runTimeline(ctx context.Context, app *application, flags *timelineFlags) error {
@@ -117,9 +117,6 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 	if err != nil {
 		return err
 	}
-	answer.value.Series = slices.DeleteFunc(answer.value.GetSeries(), func(series *vaultv1.TimelineSeries) bool {
-		return flags.principal != "" && series.GetPrincipal() != flags.principal || flags.operation != "" && series.GetOperation() != flags.operation
-	})
 	result := buildTimelineOutput(request, answer.value)
 	result.Copy = answer.copyName
 	if result.SuspectPrincipal != "" {
@@ -169,6 +166,8 @@ func queryNewestCopy[Answer interface{ GetArchivedThrough() *timestamppb.Timesta
 		}
 		if index == 0 || result.err == nil && (newest.err != nil || isBetter) {
 			newest, isNewestComplete = copyResult[Answer]{result.copyName, result.value.answer, result.err}, result.value.isComplete
+		} else if newest.err != nil {
+			newest.err = selectError(newest.err, result.err)
 		}
 	}
 	return newest, newest.err

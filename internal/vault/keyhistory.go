@@ -52,11 +52,12 @@ func (a *auditService) GetKeyHistory(ctx context.Context, request *vaultv1.GetKe
 	})
 }
 
-// parseHistoryKey returns a nil ID for an account name.
+// parseHistoryKey returns a nil ID for an account name. It also accepts a token's ID in the form of its principal.
 func parseHistoryKey(key string) (token.Slot, *token.ID, error) {
-	if id, err := token.ParseID(key); err == nil {
+	idText := strings.TrimPrefix(key, registry.TokenPrincipalPrefix)
+	if id, err := token.ParseID(idText); err == nil {
 		return id.Slot(), &id, nil
-	} else if _, secretErr := token.Parse(key); secretErr == nil || strings.HasPrefix(key, token.IDPrefix) {
+	} else if _, secretErr := token.Parse(idText); secretErr == nil || strings.HasPrefix(strings.ToLower(idText), token.IDPrefix) {
 		return 0, nil, err
 	}
 	return token.SlotOf(key), nil, registry.ValidateName(key)

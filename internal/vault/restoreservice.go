@@ -18,6 +18,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/restore"
@@ -106,6 +107,9 @@ func (r *restoreService) approveOnCopy(ctx context.Context, request *vaultv1.App
 }
 
 func (r *restoreService) GetApproval(ctx context.Context, request *vaultv1.RestoreJobRequest) (*vaultv1.GetApprovalResponse, error) {
+	if err := registry.ValidateJobID(request.GetJobId()); err != nil {
+		return nil, err
+	}
 	total := new(vaultv1.GetApprovalResponse)
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.GetApprovalResponse, error) {
 		return r.manager.GetApproval(request.GetJobId()), nil

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/revocations"
 )
@@ -23,8 +22,10 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 		return nil, status.Errorf(codes.InvalidArgument, "shard=%d, expected less than %d", request.GetShard(), shardCount)
 	case request.GetPrincipal() == "" || !request.GetStartTime().IsValid() || !request.GetEndTime().IsValid():
 		return nil, status.Error(codes.InvalidArgument, "principal, start_time and end_time are required")
+	case request.GetEndTime().AsTime().Before(request.GetStartTime().AsTime()):
+		return nil, status.Errorf(codes.InvalidArgument, "end_time=%s precedes start_time=%s", request.GetEndTime().AsTime(), request.GetStartTime().AsTime())
 	}
-	if err := registry.ValidatePrincipalName(request.GetPrincipal()); err != nil && !revocations.IsRecoverySource(request.GetPrincipal()) {
+	if err := validatePrincipalFilter(request.GetPrincipal()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {

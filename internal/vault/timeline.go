@@ -36,7 +36,7 @@ func (a *auditService) GetTimeline(ctx context.Context, request *vaultv1.GetTime
 	if start, end := request.GetStartSecond(), request.GetEndSecond(); start < 0 || end < start || end > maxTimelineSecond {
 		return nil, status.Errorf(codes.InvalidArgument, "start_second=%d end_second=%d, expected 0 <= start_second <= end_second <= %d", start, end, maxTimelineSecond)
 	}
-	if err := history.ValidateActivityPrefix(request.GetPrefix()); err != nil {
+	if err := validateTimelineFilters(request); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	total := newTimelineBuilder(request)
@@ -95,8 +95,10 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 		if err != nil {
 			return err
 		}
-		if strings.HasPrefix(activity.GetPrefix(), b.request.GetPrefix()) {
-			b.addBucket(seriesKey{activity.GetPrincipal(), logentry.FormatOperation(activity.GetOperation())}, &vaultv1.TimelineBucket{
+		key := seriesKey{activity.GetPrincipal(), logentry.FormatOperation(activity.GetOperation())}
+		selected := seriesKey{cmp.Or(b.request.GetPrincipal(), key.principal), cmp.Or(b.request.GetOperation(), key.operation)}
+		if key == selected && strings.HasPrefix(activity.GetPrefix(), b.request.GetPrefix()) {
+			b.addBucket(key, &vaultv1.TimelineBucket{
 				Index:          uint32((activity.GetFirstCommitTime() - start) / int64(time.Second) / b.timeline.GetBucketSeconds()),
 				OperationCount: activity.GetOperationCount(), FirstCommitTime: activity.GetFirstCommitTime(),
 			})

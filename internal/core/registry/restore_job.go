@@ -55,6 +55,11 @@ func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification)
 			return NameRange{}, err
 		}
 	}
+	if prefix := specification.GetRange().GetPrefix(); prefix != "" {
+		if err := ValidatePrefixFilter(prefix); err != nil {
+			return NameRange{}, err
+		}
+	}
 	return ResolveKeyRange(specification.GetRange())
 }
 
@@ -68,7 +73,8 @@ func ValidatePrincipalName(principal string) error {
 		_, err := ParseTokenID("principal", name)
 		return err
 	case (kind == "operator" || kind == "client" || kind == restorePrincipalKind) && name != "":
-		return nil
+		// This catches a list in one value, such as "client:a,client:b".
+		return validateText("principal name", name, MaxPrincipalLength, nameAlphabet)
 	default:
 		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, token:TOKEN_ID or restore:JOB_ID", principal)
 	}

@@ -81,6 +81,17 @@ func ValidatePrefix(prefix string) error {
 	return validateText("prefix", prefix, MaxNameLength, nameAlphabet)
 }
 
+// ValidatePrefixFilter also rejects a prefix that no valid name has, such as "/payments", because it would silently select nothing.
+func ValidatePrefixFilter(prefix string) error {
+	if err := ValidatePrefix(prefix); err != nil {
+		return err
+	}
+	if end := strings.LastIndexByte(prefix, '/'); end >= 0 && ValidateName(prefix[:end]) != nil {
+		return newArgumentError(`prefix=%q has an empty, "." or ".." segment, expected one such as "payments/prod/"`, prefix)
+	}
+	return nil
+}
+
 // ValidateRequestID checks a request ID, which may be empty.
 func ValidateRequestID(requestID string) error {
 	if requestID == "" {

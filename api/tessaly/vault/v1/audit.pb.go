@@ -89,7 +89,10 @@ type GetTimelineRequest struct {
 	StartSecond int64 `protobuf:"varint,1,opt,name=start_second,json=startSecond,proto3" json:"start_second,omitempty"`
 	EndSecond   int64 `protobuf:"varint,2,opt,name=end_second,json=endSecond,proto3" json:"end_second,omitempty"`
 	// Empty, or one or two leading name components, each with its slash.
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// If set, these select the series. A value that no write can have is INVALID_ARGUMENT.
+	Principal     string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
+	Operation     string `protobuf:"bytes,5,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +144,20 @@ func (x *GetTimelineRequest) GetEndSecond() int64 {
 func (x *GetTimelineRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *GetTimelineRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *GetTimelineRequest) GetOperation() string {
+	if x != nil {
+		return x.Operation
 	}
 	return ""
 }
@@ -961,12 +978,14 @@ var File_api_tessaly_vault_v1_audit_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	" api/tessaly/vault/v1/audit.proto\x12\x10tessaly.vault.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"n\n" +
+	" api/tessaly/vault/v1/audit.proto\x12\x10tessaly.vault.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaa\x01\n" +
 	"\x12GetTimelineRequest\x12!\n" +
 	"\fstart_second\x18\x01 \x01(\x03R\vstartSecond\x12\x1d\n" +
 	"\n" +
 	"end_second\x18\x02 \x01(\x03R\tendSecond\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\x8c\x02\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\x12\x1c\n" +
+	"\toperation\x18\x05 \x01(\tR\toperation\"\x8c\x02\n" +
 	"\bTimeline\x12%\n" +
 	"\x0ebucket_seconds\x18\x01 \x01(\x03R\rbucketSeconds\x128\n" +
 	"\x06series\x18\x02 \x03(\v2 .tessaly.vault.v1.TimelineSeriesR\x06series\x12?\n" +
