@@ -124,10 +124,8 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
 	r.store.ledShardCount.Add(1)
 	defer r.store.ledShardCount.Add(-1)
-	r.store.debts.bytes.startLeading(l.options.Clock.Monotonic(), r.shard)
-	defer func() { r.store.debts.bytes.stopLeading(l.options.Clock.Monotonic(), r.shard) }()
-	// The previous leader counts the adopted debts until it has a report.
-	r.store.debts.requestReport(burstSeconds)
+	r.store.rateLimiter.StartLeading(l.options.Clock.Monotonic(), r.shard)
+	defer func() { r.store.rateLimiter.StopLeading(l.options.Clock.Monotonic(), r.shard) }()
 	// A gateway writes here as soon as it hears of the term.
 	r.leader.Store(l)
 	l.publisher.Announce()

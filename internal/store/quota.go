@@ -120,7 +120,7 @@ func (r *replica) observeIndexUsage(now time.Duration, usage *nodepb.IndexUsage,
 
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
 func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
-	usage, debts, now := evaluated.submission.usage, &l.replica.store.debts, l.options.Clock.Monotonic()
+	usage, limiter, now := evaluated.submission.usage, l.replica.store.rateLimiter, l.options.Clock.Monotonic()
 	history := &l.replica.store.history
 	quota := registry.Quota{History: history.getShortage(history.selectChargedPrincipal(evaluated.Principal, evaluated.TokenGroup))}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
@@ -128,7 +128,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 		quota.Index = l.index.estimateCapacity()
 		quota.RecentIndexBytes = l.index.recentBytes[evaluated.Principal]
 	}
-	if evaluated.BytesPerMinute != 0 && debts.bytes.getSeconds(now, evaluated.Principal) >= burstSeconds {
+	if evaluated.BytesPerMinute != 0 && limiter.HasExceededBytes(now, evaluated.Principal) {
 		quota.ExceededWriteBytesPerMinute = evaluated.BytesPerMinute
 	}
 
@@ -147,7 +147,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 		// Each store enforces the part of the limit that corresponds to the shards that it leads.
 		share := float64(max(l.replica.store.ledShardCount.Load(), 1)) / float64(max(l.options.Topology.Get().GetShardCount(), 1))
 		seconds := float64(entryBytes) / (share * float64(evaluated.BytesPerMinute)) * time.Minute.Seconds()
-		debts.requestReport(debts.bytes.addDebt(now, evaluated.Principal, l.replica.shard, seconds))
+		limiter.ChargeBytes(now, evaluated.Principal, l.replica.shard, seconds)
 	}
 	return err
 }

@@ -87,16 +87,7 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 		return &nodepb.ChargeRevocationsResponse{}, nil
 	}
 	perMinute := cmp.Or(principal.GetRevocationsPerMinute(), options.Limits.DefaultRevocationsPerMinute, registry.DefaultLimits().DefaultRevocationsPerMinute)
-	debts, now := &s.store.debts, options.Clock.Monotonic()
-	if debts.paid.Contains(now, request.GetRequestDigest()) {
-		return &nodepb.ChargeRevocationsResponse{}, nil
-	}
-	isAllowed, err := debts.revocations.chargeCount(now, principal.GetName(), perMinute, request.GetCount())
-	if isAllowed {
-		debts.recordPayments(now, request.GetRequestDigest())
-	}
-	if isAllowed || err != nil {
-		debts.requestReport(debts.revocations.getSeconds(now, principal.GetName()))
+	if isAllowed, err := s.store.rateLimiter.ChargeRevocations(options.Clock.Monotonic(), request, perMinute); isAllowed || err != nil {
 		return &nodepb.ChargeRevocationsResponse{}, err
 	}
 	return &nodepb.ChargeRevocationsResponse{Error: apierror.ToProto(apierror.New(tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED,

@@ -24,6 +24,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/follow"
+	"github.com/tessaly/registry/internal/store/ratelimit"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
@@ -63,7 +64,7 @@ type Store struct {
 	history             historyQuota
 	isBulkWorkPaused    atomic.Bool
 	savedLog            *savedLog
-	debts               rateDebts
+	rateLimiter         *ratelimit.Limiter
 	principals          principalTable
 	authorizationFences authorizationFences
 	ledShardCount       atomic.Int32
@@ -113,7 +114,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		debts:           rateDebts{grown: make(chan struct{}, 1)},
+		rateLimiter:     ratelimit.NewLimiter(),
 		options:         options,
 		db:              db,
 		metrics:         newMetrics(options.Metrics),
@@ -280,7 +281,7 @@ func (s *Store) runMaintenance() error {
 		}
 		s.advanceTruncationLimits()
 		s.trackVault(s.options.Clock.Monotonic())
-		s.debts.removeEndedDebts(now)
+		s.rateLimiter.RemoveEndedDebts(now)
 		s.principals.evictIdlePrincipals()
 	}
 }

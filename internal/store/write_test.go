@@ -309,18 +309,3 @@ func TestChargeRevocations(t *testing.T) {
 	_, err := cluster.listOtherNodes(leader)[0].shards.ChargeRevocations(newContext(t), &nodepb.ChargeRevocationsRequest{Principal: limited})
 	requireCode(t, codes.Unavailable, err)
 }
-
-func TestRevocationBucketRefillsAndIsEvictedOnlyWhenFull(t *testing.T) {
-	var limiter debtTable
-	charge := func(now time.Duration, count uint32) bool {
-		limiter.removeEndedDebts(now)
-		isAllowed, err := limiter.chargeCount(now, "client:a", 60, count)
-		require.NoError(t, err)
-		return isAllowed
-	}
-	require.True(t, charge(0, 60))
-	require.False(t, charge(10*time.Second, 11))
-	require.True(t, charge(10*time.Second, 10))
-	limiter.removeEndedDebts(70 * time.Second)
-	require.Empty(t, limiter.debts)
-}

@@ -1,4 +1,4 @@
-package store
+package ratelimit
 
 import (
 	"cmp"
@@ -111,7 +111,7 @@ func (d *debt) mergeReport(now time.Duration, reportedSeconds float64, reported 
 		mergedSeconds = ownSeconds
 	} else if onlyReported > 0 && onlyOwn > 0 {
 		// Either sum is too high if it has charges that the other side forgot when its debt ended. A full report understates its debt.
-		mergedSeconds = max(mergedSeconds, min(ownSeconds+onlyReported, reportedSeconds+debtReportTimeout.Seconds()+onlyOwn))
+		mergedSeconds = max(mergedSeconds, min(ownSeconds+onlyReported, reportedSeconds+ReportTimeout.Seconds()+onlyOwn))
 	}
 	if len(d.charges) > maxChargeCounters {
 		d.charges, d.ownKey = map[uint64]float64{}, rand.Uint64()

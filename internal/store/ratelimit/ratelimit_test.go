@@ -1,4 +1,4 @@
-package store
+package ratelimit
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 func TestConcurrentChargesOfTwoStoresAddUp(t *testing.T) {
 	var tables [3]debtTable
 	allowedCount := 0
-	for now := time.Duration(0); now < 2*time.Minute; now += minDebtReportInterval {
+	for now := time.Duration(0); now < 2*time.Minute; now += MinReportInterval {
 		var reports [3]debtSelection
 		for index := range tables {
 			if index != 1 {
@@ -20,7 +20,7 @@ func TestConcurrentChargesOfTwoStoresAddUp(t *testing.T) {
 					allowedCount++
 				}
 			}
-			if reports[index] = tables[index].listDebts(now + debtReportTimeout); now%debtReportTimeout != 0 {
+			if reports[index] = tables[index].listDebts(now + ReportTimeout); now%ReportTimeout != 0 {
 				reports[index] = tables[index].takeUnreportedDebts(now)
 			}
 		}
@@ -74,4 +74,19 @@ func TestEvenByteDebtStaysTheSameAfterAFailover(t *testing.T) {
 	stores[1].mergeReport(0, report.seconds, report.charges)
 	stores[1].startLeading(0, 0)
 	require.InDelta(t, 50, stores[1].getSeconds(0, "token:a"), 0.001)
+}
+
+func TestRevocationBucketRefillsAndIsEvictedOnlyWhenFull(t *testing.T) {
+	var limiter debtTable
+	charge := func(now time.Duration, count uint32) bool {
+		limiter.removeEndedDebts(now)
+		isAllowed, err := limiter.chargeCount(now, "client:a", 60, count)
+		require.NoError(t, err)
+		return isAllowed
+	}
+	require.True(t, charge(0, 60))
+	require.False(t, charge(10*time.Second, 11))
+	require.True(t, charge(10*time.Second, 10))
+	limiter.removeEndedDebts(70 * time.Second)
+	require.Empty(t, limiter.debts)
 }
