@@ -59,6 +59,8 @@ func TestRefusedRepeatLeavesTheOutcomeUnknown(t *testing.T) {
 	require.Equal(t, client.OutcomeUnknown, repeat(otherProcess, generatedID))
 	require.Equal(t, client.OutcomeUnknown, repeat(writer, "chosen"))
 	require.Equal(t, client.OutcomeRejected, repeat(writer, "new"))
+	_, err := otherProcess.Write(t.Context(), deletion, client.WithRequestID("chosen"))
+	require.ErrorContains(t, err, `any earlier one with request_id="chosen" may have committed`)
 }
 
 func (c *mockCluster) openClientWithTokenFile(t *testing.T, adminToken string) (writer *client.Client, path string) {

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -38,4 +39,16 @@ func TestReplacementLifetimeIsTheLastRequestedOne(t *testing.T) {
 	require.Equal(t, 10*time.Minute, lifetime)
 	_, lifetime = commitSlowly(rotateToken(id, f.generateID("a", time.Minute)))
 	require.Less(t, lifetime, time.Minute)
+}
+
+func TestRestoreKeepsTheRequestedLifetime(t *testing.T) {
+	f := newFixture(t)
+	tokenID := f.write(createAccount("a"), wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", Ttl: durationpb.New(time.Hour)})).GetTokenId()
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(tokenID))
+	f.openJob(operator, "job", &tessalyv1.KeyRange{Prefix: "a"})
+	f.completeJob("job", target)
+	query := queryToken(tokenID)
+	query.OmitsDocument = true
+	require.Equal(t, time.Hour, f.read(operator, query).GetTokens()[0].GetRotationTtl().AsDuration())
 }
