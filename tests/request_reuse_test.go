@@ -91,7 +91,10 @@ func TestReusedRequestIDDoesNotLiftTheLimitOnLifetimes(t *testing.T) {
 	results, _ := callUntilAnswered(c, func() ([]client.BatchResult, error) {
 		return c.operator.WriteBatch(c.ctx, batch, client.WithRequestID("used"))
 	})
-	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(results[1].Err))
+	// The leader's own limit, which may be higher than the cluster's, would reject the issuance alone.
+	for _, result := range results {
+		require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(result.Err))
+	}
 }
 
 // The next run of a job and a repeat after a renewal send the same bytes, so neither is executed or acknowledged.
