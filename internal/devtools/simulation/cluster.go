@@ -49,6 +49,9 @@ func (r *run) createServers() error {
 	if slices.Contains(r.options.Faults, slowSnapshotFault) {
 		template.Raft.RetainedLogSize, template.Raft.SnapshotRate, template.Store.FlushInterval.Duration = 64*config.KiB, 64*config.KiB, time.Second
 	}
+	if r.hasSlowElections {
+		template.Raft.ElectionTimeout.Duration = slowElectionTimeout
+	}
 	addServer := func(zone string, roles []string) {
 		added := &server{Node: template}
 		added.Name, added.Zone, added.Roles = fmt.Sprint(zone, len(r.selectZone(zone))+1), zone, roles
@@ -64,6 +67,9 @@ func (r *run) createServers() error {
 		} else {
 			addServer(zone, store)
 			addServer(zone, gateway)
+		}
+		for range r.maxVotersPerZone - 1 {
+			addServer(zone, store)
 		}
 	}
 	if hasChance(30) || slices.ContainsFunc(r.options.Faults, func(name string) bool { return slices.Contains(spareStoreFaults, name) }) {

@@ -49,6 +49,7 @@ var faults = []fault{
 	{"clock", scopeMinority, (*run).stepClock},
 	{"transfer", scopeMajority, (*run).transferLeadership},
 	{"drain", scopeSafety, (*run).drainStore},
+	{setVotersFault, scopeSafety, (*run).changeVotersPerZone},
 	{"rejoin", scopeSafety, (*run).rejoinStore},
 	{"empty-disk", scopeSafety, (*run).eraseDisk},
 	{"older-disk", scopeSafety, (*run).rollBackDisk},
@@ -296,8 +297,22 @@ func (r *run) transferLeadership(*server) func() {
 
 func (r *run) transferShard(shard uint32) {
 	if leader := r.findLeader(shard); leader != nil {
-		r.callTestingService(leader, func(ctx context.Context, service nodepb.TestingServiceClient) error {
-			_, err := service.TransferLeader(ctx, &nodepb.TransferLeaderRequest{Shard: shard, TargetNode: pick(filter(r.servers, (*server).isStore)).Name})
+		r.transferShardTo(shard, leader, pick(filter(r.servers, (*server).isStore)))
+	}
+}
+
+func (r *run) transferShardTo(shard uint32, leader, successor *server) {
+	r.callTestingService(leader, func(ctx context.Context, service nodepb.TestingServiceClient) error {
+		_, err := service.TransferLeader(ctx, &nodepb.TransferLeaderRequest{Shard: shard, TargetNode: successor.Name})
+		return err
+	})
+}
+
+// suspendBalancing lasts on each store until it restarts.
+func (r *run) suspendBalancing() {
+	for _, store := range filter(r.servers, (*server).isStore) {
+		r.callTestingService(store, func(ctx context.Context, service nodepb.TestingServiceClient) error {
+			_, err := service.SetFaults(ctx, &nodepb.SetFaultsRequest{SuspendBalancing: new(true)})
 			return err
 		})
 	}

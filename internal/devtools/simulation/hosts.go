@@ -61,6 +61,14 @@ func (r *run) createSecondMachine(first *server) *server {
 	return second
 }
 
+// setRoutes makes the sources reach destination at the address of original, or original again if that is nil.
+func setRoutes(sources []*server, original *server, destination *sandbox.Machine) {
+	for _, source := range sources {
+		source.SetRoute(original.Machine, destination)
+		source.ResetConnections(100)
+	}
+}
+
 // waitUntilAllVote reports whether every zone has verified voters within commandTimeout.
 func (r *run) waitUntilAllVote() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
@@ -81,26 +89,20 @@ func (r *run) startOnSecondHost(target *server) func() {
 	reachIsolated, reachOthers := cutLinks(listLinksBetween([]*server{first}, isolated)), cutLinks(listLinksBetween([]*server{first}, others))
 	first.Disk.SyncLatency, first.isSuperseded = time.Hour, true
 	second := r.createSecondMachine(first)
-	setRoutes := func(sources []*server, destination *sandbox.Machine) {
-		for _, source := range sources {
-			source.SetRoute(first.Machine, destination)
-			source.ResetConnections(100)
-		}
-	}
-	setRoutes(slices.Concat(isolated, others), second.Machine)
+	setRoutes(slices.Concat(isolated, others), first, second.Machine)
 	r.startServers(second)
 	time.Sleep(outageTime)
 	heal := cutLinks(listLinksBetween(isolated, append(others, second)))
 	time.Sleep(outageTime)
 	reachIsolated()
-	setRoutes(isolated, nil)
+	setRoutes(isolated, first, nil)
 	time.Sleep(outageTime)
 
 	first.CutPower()
 	second.CutPower()
 	first.Disk.SyncLatency, first.isSuperseded = sandbox.DefaultSyncLatency, false
 	first.Disk.CopyFrom(second.Disk)
-	setRoutes(others, nil)
+	setRoutes(others, first, nil)
 	return combine(heal, reachOthers, func() { r.startServers(first) })
 }
 
@@ -132,7 +134,7 @@ func (r *run) drainVoters(zones []string) []*server {
 // high-water mark of its first host.
 func (r *run) returnToFirstHost(*server) func() {
 	candidates := r.selectReplaceableStores()
-	if len(candidates) == 0 || !r.claimDiskLoss() {
+	if len(candidates) == 0 || r.maxVotersPerZone > 1 || !r.claimDiskLoss() {
 		return doNothing
 	}
 	zone, moved := pick(candidates).Zone, pick(filter(r.selectOthers(candidates), (*server).isStore))

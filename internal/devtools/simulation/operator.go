@@ -109,18 +109,22 @@ func (r *run) findLeader(shard uint32) *server {
 	return leader.store
 }
 
+// findNewestReplica returns the one that has applied the most. A replica on an older disk may have an outdated configuration.
+func findNewestReplica(replicas []replicaStatus) (newest replicaStatus) {
+	for _, replica := range replicas {
+		if replica.AppliedIndex >= newest.GetAppliedIndex() {
+			newest = replica
+		}
+	}
+	return newest
+}
+
 // waitUntilVoting waits until each of the zones has a voter of every group, and those voters are verified and have
 // applied minIndexes[group].
 func (r *run) waitUntilVoting(ctx context.Context, zones []string, minIndexes []uint64) error {
 	return pollUntilSuccess(ctx, func() error {
 		for group, replicas := range r.listReplicas() {
-			// A replica on an older disk may have an outdated configuration.
-			var newest replicaStatus
-			for _, replica := range replicas {
-				if replica.AppliedIndex >= newest.GetAppliedIndex() {
-					newest = replica
-				}
-			}
+			newest := findNewestReplica(replicas)
 			for _, zone := range zones {
 				voters := filter(r.selectStores(zone), func(store *server) bool { return slices.Contains(newest.GetVoters(), store.Name) })
 				readyVoters := filter(replicas, func(replica replicaStatus) bool {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -58,6 +59,13 @@ type run struct {
 	servers    []*server
 	shardCount uint32
 	faults     []fault
+	// maxVotersPerZone is the setting at the bootstrap. Each zone has at least that many stores.
+	maxVotersPerZone int
+	// sequences follow the rounds. With hasSlowElections there are no rounds, since serviceBound would not hold.
+	sequences        []voterSequence
+	hasSlowElections bool
+	// commands counts those that run in the background.
+	commands sync.WaitGroup
 
 	connections map[*server]*grpc.ClientConn
 	recorder    *history.Recorder
@@ -121,11 +129,12 @@ func (r *run) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 
 // chooseFaults enables few kinds in some runs and many in others, since some bugs need one fault often.
 func (r *run) chooseFaults() error {
+	r.chooseVoters()
 	for _, name := range r.options.Faults {
 		index := slices.IndexFunc(faults, func(candidate fault) bool { return candidate.name == name })
 		if index >= 0 {
 			r.faults = append(r.faults, faults[index])
-		} else if !slices.Contains(exclusiveFaults, name) {
+		} else if !slices.Contains(exclusiveFaults, name) && !isVoterFault(name) {
 			return fmt.Errorf("fault=%q is unknown", name)
 		}
 	}
@@ -137,7 +146,7 @@ func (r *run) chooseFaults() error {
 
 // choosesFault reports whether an exclusive fault is named, or none is and the seed chooses it.
 func (r *run) choosesFault(name string, percent int) bool {
-	return slices.Contains(r.options.Faults, name) || len(r.options.Faults) == 0 && hasChance(percent)
+	return slices.Contains(r.options.Faults, name) || len(r.options.Faults) == 0 && !r.hasSlowElections && hasChance(percent)
 }
 
 func (r *run) startCluster() error {
@@ -160,7 +169,7 @@ func (r *run) startCluster() error {
 	}
 	bootstrapped := make(chan error)
 	go func() {
-		bootstrapped <- r.runCommand(ctx, "cluster", "bootstrap", "--shards", fmt.Sprint(r.shardCount))
+		bootstrapped <- r.runCommand(ctx, "cluster", "bootstrap", "--shards", fmt.Sprint(r.shardCount), "--voters-per-zone", fmt.Sprint(r.maxVotersPerZone))
 	}()
 	var absentNames []string
 	if r.choosesFault(missedBootstrapFault, 10) {
@@ -187,6 +196,9 @@ func (r *run) runRounds() bool {
 	if r.lateStore != nil && !r.returnAfterBootstrap(r.lateStore) {
 		return false
 	}
+	if r.hasSlowElections {
+		return r.runSequences()
+	}
 	for range roundCount {
 		for range 1 + rand.IntN(2) {
 			r.runSafetyPhase()
@@ -196,6 +208,9 @@ func (r *run) runRounds() bool {
 		}
 	}
 	if len(r.selectReplaceableStores()) == 0 && r.choosesFault(rebootsInOutageFault, 20) && !r.rebootDuringOutage() {
+		return false
+	}
+	if !r.runSequences() {
 		return false
 	}
 	if r.choosesFault(trustDiskFault, 10) {

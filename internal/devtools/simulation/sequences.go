@@ -50,11 +50,15 @@ func (r *run) drainStore(*server) func() {
 }
 
 func (r *run) startDrainCommand(drained *server, flag string) {
-	go func() {
+	r.startCommand("cluster", "drain-node", drained.Name, flag)
+}
+
+func (r *run) startCommand(arguments ...string) {
+	r.commands.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 		defer cancel()
-		_ = r.runCommand(ctx, "cluster", "drain-node", drained.Name, flag) // Other faults may prevent it.
-	}()
+		_ = r.runCommand(ctx, arguments...) // Other faults may prevent it.
+	})
 }
 
 // rejoinStore drains and removes a store while the other faults last, and adds it again after them.
@@ -259,7 +263,7 @@ func (r *run) trustDuringMove() bool {
 	event := &history.Event{Kind: history.InjectFault, Start: r.recorder.Now(), Fault: &history.Fault{Name: trustDuringMoveFault}}
 	defer r.recorder.Add(event)
 	stores := shuffle(filter(r.servers, (*server).isStore))
-	returning := stores[:pick([]int{2, 2, 3})]
+	returning := stores[:pick([]int{2, 2, 3})+2*(r.maxVotersPerZone-1)]
 	// The first store by name installs the epoch.
 	slices.SortFunc(returning, func(left, right *server) int { return cmp.Compare(left.Name, right.Name) })
 	r.drainStore(nil)
