@@ -26,6 +26,8 @@ const (
 	maxLeaderlessTicks = 6 * electionTicks
 	// failoverTicks is how long the followers of a suspected leader repeat their ranked campaigns.
 	failoverTicks = electionTicks / 2
+	// preVoteYieldTicks spans the interval in which a candidate repeats its request.
+	preVoteYieldTicks = 2
 	// electionSyncCount is the number of consecutive fsyncs that an election may have to wait for: on the
 	// candidate and then on a voter, the one in progress and that of the vote.
 	electionSyncCount = 4
@@ -45,6 +47,8 @@ type elector struct {
 	// campaignTicks counts down while a campaign is repeated. repeatTick is its latest repetition between two ticks.
 	campaignTicks int
 	repeatTick    int64
+	// yieldTicks counts down from the last request of a candidate that outranks this one.
+	yieldTicks int
 	// unfitTicks is how long this leader has had a reason to hand over.
 	unfitTicks int64
 	// handoverTick is this leader's latest attempt to do so, or zero.
@@ -57,7 +61,7 @@ func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
 	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
-	e.silentTicks, e.campaignTicks = 0, 0
+	e.silentTicks, e.campaignTicks, e.yieldTicks = 0, 0, 0
 	if leadership.LeaderID != 0 {
 		e.leaderlessTicks = 0
 	}
@@ -123,6 +127,7 @@ func (r *Replica) tick() {
 
 func (e *elector) tickWithoutLeader() {
 	e.leaderlessTicks++
+	e.yieldTicks = max(e.yieldTicks-1, 0)
 	if e.campaignTicks > 0 {
 		e.campaignTicks--
 		e.requestPreVotes()

@@ -29,3 +29,30 @@ func TestCandidateRequestsVotesOnlyOnceItsTermIsDurable(t *testing.T) {
 	require.Equal(t, candidate.id, durable.Vote)
 	waitUntil(t, "the candidate leads", func() bool { return replica.isLeading(term + 1) })
 }
+
+func TestOutrankedCandidateStartsNoElectionWithTheGrantsOfOthers(t *testing.T) {
+	t.Parallel()
+	store := startIsolatedLeader(t)
+	replica := store.getReplica()
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	receive := func(kind raftpb.MessageType, peerID uint64) {
+		last := replica.log.LastPosition()
+		message := &raftpb.Message{Type: kind.Enum(), From: &peerID, Term: new(replica.hardState.Term + 1), Index: new(last.Index + 9), LogTerm: &store.term}
+		if replica.mayStep(message) {
+			replica.stepMessage(message)
+		}
+	}
+	for _, isOutranked := range []bool{true, false} {
+		stepDown(replica.node, store.peerIDs[0])
+		replica.stageOutput()
+		replica.elector.campaignTicks = failoverTicks
+		if replica.elector.requestPreVotes(); isOutranked {
+			receive(raftpb.MsgPreVote, store.peerIDs[0])
+		}
+		for _, peerID := range store.peerIDs[1:] {
+			receive(raftpb.MsgPreVoteResp, peerID)
+		}
+		require.Equal(t, isOutranked, replica.node.BasicStatus().GetTerm() == replica.hardState.Term)
+	}
+}

@@ -37,7 +37,11 @@ func (e *elector) requestPreVotes() {
 // this replica's request while it still followed the leader, so the request is repeated at once, though only once per tick.
 func (e *elector) admitPreVote(request *raftpb.Message) bool {
 	if e.campaignTicks == 0 || request.GetTerm() != e.replica.leadership.Term+1 || e.replica.node.BasicStatus().RaftState != raft.StatePreCandidate ||
-		!e.mayCampaign() || !e.outranksCandidate(request) {
+		!e.mayCampaign() {
+		return true
+	}
+	if !e.outranksCandidate(request) {
+		e.yieldTicks = preVoteYieldTicks
 		return true
 	}
 	if e.repeatTick != e.tickCount {
@@ -45,6 +49,12 @@ func (e *elector) admitPreVote(request *raftpb.Message) bool {
 		e.requestPreVotes()
 	}
 	return false
+}
+
+// admitPreVoteResponse drops a grant while a candidate of higher rank campaigns. Of more than three voters, those of lower rank
+// can be a majority for each of several candidates, which would then split the votes.
+func (e *elector) admitPreVoteResponse(response *raftpb.Message) bool {
+	return response.GetReject() || e.campaignTicks == 0 || e.yieldTicks == 0
 }
 
 // outranksCandidate prefers the newer log, and then a store that is not on probation. The remaining order alternates between

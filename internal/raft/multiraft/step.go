@@ -68,6 +68,7 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 		return meetsVoteFloor(message, r.getVoteFloor()) && r.elector.admitPreVote(message)
 	case raftpb.MsgPreVoteResp:
 		r.commitByPreVote(message)
+		return r.elector.admitPreVoteResponse(message)
 	case raftpb.MsgVoteResp:
 		r.confirmations.observeVote(message)
 	case raftpb.MsgTimeoutNow:
