@@ -32,6 +32,9 @@ func replace(file, original, replacement string) []sandbox.Patch {
 	return []sandbox.Patch{{File: file, Original: original, Replacement: replacement}}
 }
 
+// endAfterSequence keeps the voters with the lost writes away, since they and the leader would exchange appends until the memory limit.
+var endAfterSequence = replace("devtools/simulation/voters.go", "if r.startServers(r.servers...); !hasServed", "if hasServed")
+
 var mutants = []mutant{
 	{
 		"caller's send time ignored", "freeze", checker.Revocation,
@@ -99,6 +102,40 @@ var mutants = []mutant{
 	{
 		"no log is held for a snapshot", "slow-snapshot", checker.Recovery,
 		replace("raft/multiraft/truncation.go", "index = min(index, heldIndex)", "_ = heldIndex"),
+	},
+	{
+		"voters, a probe needs two of five", "duplicate-process", checker.Revocation,
+		replace("core/freshness/probe.go", "count > len(voters)/2", "count >= 2"),
+	},
+	{
+		"voters, a rebooted voter counts itself", "two-older-disks", checker.Linearizability,
+		slices.Concat(
+			replace("raft/multiraft/disk_quorum.go", "hasMajority(voters, r.hasOtherReplied)", "countStores(voters, r.hasOtherReplied)+1 > len(voters)/2"),
+			endAfterSequence,
+		),
+	},
+	{
+		"voters, a superseded acknowledgement counts", "forgotten-acknowledgement", checker.Recovery,
+		replace("raft/multiraft/disk_superseded.go", "(hasVote || hasMatch)", "(hasVote || hasMatch && false)"),
+	},
+	{
+		"voters, a superseded vote counts", "forgotten-vote", checker.Recovery,
+		replace("raft/multiraft/disk_superseded.go", "(hasVote || hasMatch)", "(hasVote && false || hasMatch)"),
+	},
+	{
+		"voters, a restored zone verifies itself", "restored-zone", checker.Linearizability,
+		slices.Concat(
+			replace("raft/multiraft/disk_quorum.go", "!r.IsVerified(storeID) &&", "false &&"),
+			endAfterSequence,
+		),
+	},
+	{
+		"voters, six stay six", "zone-and-machine", checker.Availability,
+		replace("cluster/placement/reconfiguration.go", "len(voters) == demotableVoterCount", "false"),
+	},
+	{
+		"voters, six become four", "alternating-zones", checker.Availability,
+		replace("cluster/placement/reconfiguration.go", "len(voters) == demotableVoterCount", "len(voters) > 4"),
 	},
 	// The next two also shrink a buffer, which alone causes only refusals. A run is too short to fill it.
 	{

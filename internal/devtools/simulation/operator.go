@@ -139,7 +139,7 @@ func (r *run) waitUntilVoting(ctx context.Context, zones []string, minIndexes []
 	})
 }
 
-// waitUntilReplicated waits until every zone has a voter that has applied all that is committed now.
+// waitUntilReplicated waits until no erased disk is a voter, and every zone has voters that have applied all that is committed now.
 func (r *run) waitUntilReplicated(ctx context.Context) error {
 	commitIndexes := make([]uint64, r.shardCount+1)
 	err := pollUntilSuccess(ctx, func() error {
@@ -147,6 +147,9 @@ func (r *run) waitUntilReplicated(ctx context.Context) error {
 			leaders := filter(replicas, func(replica replicaStatus) bool { return replica.Leading })
 			if len(leaders) != 1 {
 				return fmt.Errorf("group=%d has leader_count=%d: %v", group, len(leaders), replicas)
+			}
+			if slices.ContainsFunc(leaders[0].Voters, func(name string) bool { return !slices.Contains(listNames(r.servers), name) }) {
+				return fmt.Errorf("group=%d has voters=%v, expected none with an erased disk", group, leaders[0].Voters)
 			}
 			commitIndexes[group] = leaders[0].LastIndex
 		}
