@@ -53,7 +53,7 @@ func (i *Injector) callCluster(name string, call func(tessalyv1.ClusterServiceCl
 	return errors.Join(call(tessalyv1.NewClusterServiceClient(connection)), connection.Close())
 }
 
-// WaitUntilHealthy waits until every live node is ready and every placed store is a verified voter.
+// WaitUntilHealthy waits until every live node is ready and every group has the configured number of verified voters.
 func (i *Injector) WaitUntilHealthy(ctx context.Context) error {
 	return pollUntilSuccess(ctx, func(ctx context.Context) error {
 		return i.callCluster(i.listNodes(devcluster.RoleStore, "")[0], func(service tessalyv1.ClusterServiceClient) error {
@@ -68,7 +68,7 @@ func (i *Injector) WaitUntilHealthy(ctx context.Context) error {
 
 func findProblem(status *tessalyv1.ClusterStatus) error {
 	groups := append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...)
-	verifiedCounts := make([]int, len(groups))
+	verifiedCounts, voterCount := make([]int, len(groups)), len(devcluster.Zones)*max(int(status.VotersPerZone), 1)
 	for _, node := range status.Nodes {
 		if !node.Ready || len(node.Problems) > 0 {
 			return fmt.Errorf("node=%s: ready=%t, problems=%q", node.Name, node.Ready, node.Problems)
@@ -81,7 +81,7 @@ func findProblem(status *tessalyv1.ClusterStatus) error {
 	}
 	for index, group := range groups {
 		isPlaced := slices.Equal(slices.Sorted(slices.Values(group.GetVoters())), slices.Sorted(slices.Values(group.GetPlacement())))
-		if group.GetLeader() == "" || !isPlaced || len(group.GetLearners()) > 0 || verifiedCounts[index] != len(group.GetPlacement()) {
+		if group.GetLeader() == "" || !isPlaced || len(group.GetLearners()) > 0 || verifiedCounts[index] != voterCount {
 			return fmt.Errorf("group=%d has %d verified voters: %v", index, verifiedCounts[index], group)
 		}
 	}
