@@ -93,7 +93,7 @@ func (r *run) forgetVote(s split) bool {
 
 // duplicateProcess runs the shared store twice, and lets the pivot change sides once it has verified the second process.
 func (r *run) duplicateProcess(s split) bool {
-	first, pivot := append(s.near, s.shared), []*server{s.pivot}
+	first, pivot := slices.Concat(s.near, []*server{s.shared}), []*server{s.pivot}
 	defer cutLinks(listLinksBetween(first, s.far))()
 	reachPivot, second := cutLinks(listLinksBetween(first, pivot)), r.createSecondMachine(s.shared)
 	cutLinks(listLinksBetween(first, []*server{second}))

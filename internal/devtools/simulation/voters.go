@@ -206,7 +206,9 @@ func (r *run) restoreZone() bool {
 	if hasChance(70) && !r.makeVoterCountOdd() {
 		return false
 	}
-	wholeZones := filter(zones, func(zone string) bool { return len(filter(r.selectZone(zone), (*server).IsRunning)) == len(r.selectZone(zone)) })
+	wholeZones := filter(zones, func(zone string) bool {
+		return len(filter(r.selectZone(zone), (*server).IsRunning)) == len(r.selectZone(zone))
+	})
 	r.hideWritesOfSmallestMajority(r.selectStores(pick(wholeZones)))
 	return true
 }
