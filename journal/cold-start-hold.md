@@ -23,15 +23,24 @@ The statement names its incarnation: otherwise the last probe of a voter that ha
 The first copy to connect may be one that lags. So the replica waits for all copies, and for an absent one for 2 s. A held leader still confirms
 grant requests without answering them, so a gateway that has outlived the stores can contradict them within the hold.
 
-**A wrong guess.** I expected writes with a certificate to continue during the hold. Gateways use no leader that leaves their grant requests
-unanswered, so they refuse writes too, and two tests that wrote into a fork hung. I kept that, since the recovery may discard such writes. Those
+**A wrong guess.** I expected writes with a certificate to continue during the hold. A gateway soon gives up on a leader that leaves its grant requests
+unanswered, so only its first writes succeed, and two tests that wrote into a fork hung. I kept that, since the recovery may discard such writes. Those
 tests now roll back while the vault is stopped.
 
 **Tests.** `TestColdStartIsHeldUntilEveryCopyHasCompared` includes leases and a change of leader. `TestColdStartTestDetectsRemovedRules` requires it
 to fail for each of eight mutants.
 
-**Cost.** After all voters of a shard have restarted, it serves one poll later, 2 s later if a copy is down, and 5 s later if the vault is. Those are
-the configured waits, not measurements. A copy with a `flush_interval` near those waits can miss them.
+**Cost.** Seconds from the last `dev start` to the first valid check through a1, in three runs each. Both releases ran side by side on three shared
+cores, with three stores and three shards.
+
+| Restart | e4225d2 | With the hold |
+|---|---|---|
+| Every store, with the vault running | 0.32 to 0.53 | 0.40 to 0.46 |
+| Every store, with one copy down | 0.37 to 0.41 | 2.12 to 2.26 |
+| Every store, with the vault down | 0.44 to 0.46 | 5.25 to 5.32 |
+| One of two running stores, with the vault down | 0.23 to 0.27 | 0.21 to 0.24 |
+
+A copy with a `flush_interval` near the 2 s or 5 s can miss them.
 
 **What remains.** With the vault down, a rollback looks like a restart. If one voter keeps running but lags, and the others return to backups, it ends
 their holds. Both are outside the [assumptions](../docs/guarantees.md#assumptions).
