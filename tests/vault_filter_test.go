@@ -35,6 +35,7 @@ func TestMalformedFilterOfAVaultOrRestoreCommandIsAUsageError(t *testing.T) {
 		{"vault history", "token:" + issued.TokenID[:20], "malformed token ID"},
 		{"vault history", strings.ToUpper(issued.TokenID), "malformed token ID"},
 		{"vault revocations --from 1hago --output " + t.TempDir() + "/list --principal", "cleanup", "expected operator:NAME"},
+		{"restore status", "job/1", "job_id"},
 		{"restore plan --to 0sago --prefix", "payments//", "segment"},
 		{"restore open --yes --to 0sago --all --block", "client:a,client:b", `character ","`},
 	} {

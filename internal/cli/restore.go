@@ -103,7 +103,7 @@ func newRestoreApproveCommand(app *application) *cobra.Command {
 		Long: `Show the plan of an open job and approve exactly that job. It needs only the vault operator's profile. At a
 terminal it asks for confirmation. The vault then applies the job by itself.`,
 		Example: `  tessaly restore approve restore-5k2hx7qbm3wz4d6a --wait`,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MatchAll(cobra.ExactArgs(1), validateJobArgument),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRestoreSession(vaultAuthority, func(s *restoreSession) error {
 				s.allowsMissingCopies, s.allowsUncheckedImage = allowsMissingCopies, allowsUncheckedImage
@@ -144,7 +144,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 	output.printText(s.app.stderr)
 	// A script that names the job has made the decision already.
 	if isTerminal(s.app.stdin) {
-		if err := s.app.confirm(ctx, "Approve this restore?"); err != nil {
+		if err := s.app.confirm(ctx, "Approve this restore%s?", output.ReinstatedWrites.formatClause()); err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	if plan.GetStaleSince() != nil {
 		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
 	}
-	if err := s.app.confirm(ctx, "Restore %s?", newRestoreSpecificationOutput(specification)); err != nil {
+	if err := s.app.confirm(ctx, "Restore %s%s?", newRestoreSpecificationOutput(specification), output.ReinstatedWrites.formatClause()); err != nil {
 		return err
 	}
 	job, err := s.applyRestore(ctx, restore, plan)
@@ -232,7 +232,7 @@ func newRestoreStatusCommand(app *application) *cobra.Command {
 is stalled, if it is. Without JOB, list the open jobs, which needs the live operator's profile.`,
 		Example: `  tessaly restore status
   tessaly restore status restore-5k2hx7qbm3wz4d6a --wait`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), validateJobArgument),
 		RunE: func(command *cobra.Command, args []string) error {
 			if len(args) == 1 {
 				return app.runRestoreSession(eitherAuthority, func(s *restoreSession) error { return s.reportRestore(command.Context(), args[0], waits) })
@@ -286,7 +286,7 @@ func newRestoreCancelCommand(app *application) *cobra.Command {
 		Long: `Stop a job, with either profile. What it has applied stays; to undo that too, restore the same range to the
 job's open time. The exit code is 1 if the job had already finished.`,
 		Example: `  tessaly restore cancel restore-5k2hx7qbm3wz4d6a`,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MatchAll(cobra.ExactArgs(1), validateJobArgument),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRestoreSession(eitherAuthority, func(s *restoreSession) error {
 				job, err := s.cancelRestore(command.Context(), args[0])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -55,13 +56,18 @@ func findEarlierWrites(ctx context.Context, source, allCopies *vaultClient, spec
 }
 
 // printText accepts a nil receiver. formatUndo returns the flags or the command that restore to a time.
-func (o *earlierWritesOutput) printText(output io.Writer, formatUndo func(timestamp) string) {
+func (o *earlierWritesOutput) printText(output io.Writer, reinstatedPrincipals []string, formatUndo func(timestamp) string) {
 	if o == nil {
 		return
 	}
-	printRestoreList(output, []string{"EARLIER WRITES THAT STAY, FROM", "COUNT", "OPERATION", "PRINCIPAL"}, 0, convertAll(o.Series, func(series earlierSeriesOutput) []string {
-		return []string{series.FirstCommitTime.String(), fmt.Sprint(series.Count), series.Operation, series.Principal}
-	}))
+	rowsByReinstatement := map[bool][][]string{}
+	for _, series := range o.Series {
+		isReinstated := slices.Contains(reinstatedPrincipals, series.Principal)
+		row := []string{series.FirstCommitTime.String(), fmt.Sprint(series.Count), series.Operation, series.Principal}
+		rowsByReinstatement[isReinstated] = append(rowsByReinstatement[isReinstated], row)
+	}
+	printRestoreList(output, []string{"EARLIER WRITES THAT COME BACK OR REMAIN, FROM", "COUNT", "OPERATION", "PRINCIPAL"}, 0, rowsByReinstatement[true])
+	printRestoreList(output, []string{"EARLIER WRITES THAT STAY, FROM", "COUNT", "OPERATION", "PRINCIPAL"}, 0, rowsByReinstatement[false])
 	if len(o.Series) > 0 {
 		_, _ = fmt.Fprintf(output, "To undo them too: %s\n", escapeControls(formatUndo(o.UndoTime)))
 	}

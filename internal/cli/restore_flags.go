@@ -49,6 +49,13 @@ func (f *restoreFlags) buildRestore() (client.Restore, error) {
 	return restore, withExitCode(exitUsage, err)
 }
 
+func validateJobArgument(_ *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	return withExitCode(exitUsage, registry.ValidateJobID(args[0]))
+}
+
 // parseTargetTime accepts RFC 3339, also with a space between date and time, and durations such as "90s ago" or
 // "2d12h ago". It never guesses a time zone.
 func parseTargetTime(text string, now time.Time) (time.Time, error) {

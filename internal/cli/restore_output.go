@@ -40,15 +40,16 @@ type restoreChangesOutput struct {
 type restorePlanOutput struct {
 	restoreSpecificationOutput
 	restoreChangesOutput
-	KeptRevocationCount        uint64               `json:"kept_revocation_count"`
-	RegrantedAccountCount      uint64               `json:"regranted_account_count"`
-	RegrantedAccounts          []string             `json:"regranted_accounts"`
-	RegrantedAdminAccountCount uint64               `json:"regranted_admin_account_count"`
-	RegrantedAdminAccounts     []string             `json:"regranted_admin_accounts"`
-	UndoneWrites               map[string]uint64    `json:"undone_writes"`
-	HistoryIncomplete          bool                 `json:"history_incomplete"`
-	StaleSince                 timestamp            `json:"stale_since"`
-	EarlierWrites              *earlierWritesOutput `json:"earlier_writes,omitempty"`
+	KeptRevocationCount        uint64                  `json:"kept_revocation_count"`
+	RegrantedAccountCount      uint64                  `json:"regranted_account_count"`
+	RegrantedAccounts          []string                `json:"regranted_accounts"`
+	RegrantedAdminAccountCount uint64                  `json:"regranted_admin_account_count"`
+	RegrantedAdminAccounts     []string                `json:"regranted_admin_accounts"`
+	UndoneWrites               map[string]uint64       `json:"undone_writes"`
+	HistoryIncomplete          bool                    `json:"history_incomplete"`
+	StaleSince                 timestamp               `json:"stale_since"`
+	EarlierWrites              *earlierWritesOutput    `json:"earlier_writes,omitempty"`
+	ReinstatedWrites           *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
 	listsAllAccounts           bool
 }
 
@@ -151,6 +152,7 @@ func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.Res
 		KeptRevocationCount: plan.GetKeptRevocationCount(), RegrantedAccountCount: plan.GetRegrantedAccountCount(),
 		RegrantedAdminAccountCount: plan.GetRegrantedAdminAccountCount(), RegrantedAdminAccounts: append([]string{}, plan.GetRegrantedAdminAccounts()...),
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
+		ReinstatedWrites: newReinstatedWritesOutput(plan),
 	}
 	maps.Copy(output.UndoneWrites, plan.GetUndoneWrites())
 	return output
@@ -173,7 +175,8 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 	printRestoreList(output, []string{"PRINCIPAL", "WRITES TO UNDO"}, uint64(len(principals)), convertAll(principals, func(principal string) []string {
 		return []string{principal, strconv.FormatUint(o.UndoneWrites[principal], 10)}
 	}))
-	o.EarlierWrites.printText(output, func(target timestamp) string { return "--to " + target.String() })
+	o.ReinstatedWrites.printText(output)
+	o.EarlierWrites.printText(output, o.ReinstatedWrites.listPrincipals(), func(target timestamp) string { return "--to " + target.String() })
 	if o.HistoryIncomplete {
 		_, _ = fmt.Fprintln(output, "\nThe vault lacks some entries after the target time, so it may undercount revocations and writes. Every revocation stays.")
 	}

@@ -43,6 +43,10 @@ type timelineOutput struct {
 	Anomalies        []anomalyOutput `json:"anomalies"`
 	SuspectPrincipal string          `json:"suspect_principal,omitempty"`
 	SuggestedTime    timestamp       `json:"suggested_time"`
+	// BurstTargetTime is the instant before the first anomalous write. SuggestedTime is earlier if a restore to it would bring back undone writes.
+	BurstTargetTime timestamp `json:"burst_target_time"`
+	// SuggestionError is set if the vault could not search for those.
+	SuggestionError string `json:"suggestion_error,omitempty"`
 	// EarlierWrites is what SuspectPrincipal wrote at or before SuggestedTime, also before the window.
 	EarlierWrites *earlierWritesOutput `json:"earlier_writes,omitempty"`
 }
@@ -125,9 +129,13 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 			return err
 		}
 		defer vault.Close()
+		suggestion := client.Restore{Range: client.KeyRange{Prefix: flags.prefix}, TargetTime: time.Time(result.SuggestedTime), ChangedBy: result.SuspectPrincipal}
+		if suggestion.TargetTime, err = app.findTargetBeforeUndoneWrites(ctx, vault, suggestion); err != nil {
+			result.SuggestionError = err.Error()
+		}
+		result.SuggestedTime = timestamp(suggestion.TargetTime)
 		ctx, cancel := context.WithTimeout(ctx, app.timeout)
 		defer cancel()
-		suggestion := client.Restore{Range: client.KeyRange{Prefix: flags.prefix}, TargetTime: time.Time(result.SuggestedTime), ChangedBy: result.SuspectPrincipal}
 		result.EarlierWrites = findEarlierWrites(ctx, vault, vault, suggestion.BuildSpecification())
 	}
 	return app.printResult(result, func(output io.Writer) { printTimeline(output, result, flags.prefix) })
@@ -203,6 +211,7 @@ func buildTimelineOutput(request *vaultv1.GetTimelineRequest, timeline *vaultv1.
 	})
 	if len(anomalies) > 0 {
 		result.SuspectPrincipal, result.SuggestedTime = anomalies[0].Principal, timestamp(anomaly.SuggestTarget(anomalies))
+		result.BurstTargetTime = result.SuggestedTime
 	}
 	ranks := map[[2]string]int{}
 	for index, found := range anomalies {
@@ -242,7 +251,13 @@ func printTimeline(output io.Writer, result *timelineOutput, prefix string) {
 		return fmt.Sprintf("tessaly restore plan %s --changed-by %[2]s --block %[2]s --to %s", selection, quoteForShell(result.SuspectPrincipal), target)
 	}
 	printFields(output, field{"suspect", result.SuspectPrincipal}, field{"restore to", result.SuggestedTime.String()}, field{"next", formatPlanCommand(result.SuggestedTime)})
-	result.EarlierWrites.printText(output, formatPlanCommand)
+	if time.Time(result.SuggestedTime).Before(time.Time(result.BurstTargetTime)) {
+		fmt.Fprintln(output, "\nThis time precedes the burst, because writes that an earlier restore has undone come back with a later one.")
+	}
+	if result.SuggestionError != "" {
+		fmt.Fprintf(output, "\nWarning: undone writes may come back with this time; the search for them failed: %s\n", escapeControls(result.SuggestionError))
+	}
+	result.EarlierWrites.printText(output, nil, formatPlanCommand)
 }
 
 // printChart prints one row for each series. Each row has its own scale, so that a burst shows beside busier series.
@@ -264,7 +279,7 @@ func printChart(output io.Writer, result *timelineOutput) {
 	})
 	printTable(output, []string{"WRITES", "PEAK/S", "TOTAL", "OPERATION", "PRINCIPAL"}, rows)
 	if len(result.Anomalies) > 0 {
-		fmt.Fprintf(output, "%s^ first anomalous write\n", strings.Repeat(" ", findColumn(time.Time(result.SuggestedTime).Add(time.Nanosecond))))
+		fmt.Fprintf(output, "%s^ first anomalous write\n", strings.Repeat(" ", findColumn(time.Time(result.BurstTargetTime).Add(time.Nanosecond))))
 	}
 	if omittedCount := len(result.Series) - len(rows); omittedCount > 0 {
 		fmt.Fprintf(output, "%d more series are in --json\n", omittedCount)

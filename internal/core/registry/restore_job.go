@@ -33,6 +33,11 @@ const restorePrincipalKind = "restore"
 // GetRestorePrincipal returns the principal of the entries that apply a job.
 func GetRestorePrincipal(jobID string) string { return restorePrincipalKind + ":" + jobID }
 
+// IsRestorePrincipal reports whether principal is a result of GetRestorePrincipal.
+func IsRestorePrincipal(principal string) bool {
+	return strings.HasPrefix(principal, restorePrincipalKind+":")
+}
+
 // ValidateJobID checks the ID of a restore job.
 func ValidateJobID(jobID string) error {
 	return validateText("job_id", jobID, MaxJobIDLength, jobIDAlphabet)

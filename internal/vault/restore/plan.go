@@ -91,7 +91,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 }
 
 func newPlan() *vaultv1.RestorePlan {
-	return &vaultv1.RestorePlan{Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}}
+	return &vaultv1.RestorePlan{Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}, ReinstatedWrites: map[string]uint64{}}
 }
 
 // planner adds the steps of one shard to a plan.
@@ -146,7 +146,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
 		s.addTo(p.plan.GetChanges())
-		return nil
+		return p.planReinstatedWrites(ctx, s)
 	})
 	if err != nil || !hasSteps {
 		return err
@@ -154,7 +154,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	for _, writer := range account.writers {
 		// The sweep has no principal.
 		if writer.Principal != "" {
-			addUndoneWrites(p.plan, writer.Principal, uint64(writer.WriteCount))
+			addWriteCount(p.plan.GetUndoneWrites(), writer.Principal, uint64(writer.WriteCount))
 		}
 	}
 	if grantsAccess && !account.target.GetDisabled() {
@@ -243,8 +243,12 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 		addRegrantedAccounts(total, request, part.GetRegrantedAccountCount(), part.GetRegrantedAccounts()...)
 		addAdminAccounts(total, part.GetRegrantedAdminAccountCount(), part.GetRegrantedAdminAccounts()...)
 		for principal, count := range part.GetUndoneWrites() {
-			addUndoneWrites(total, principal, count)
+			addWriteCount(total.GetUndoneWrites(), principal, count)
 		}
+		for principal, count := range part.GetReinstatedWrites() {
+			addWriteCount(total.GetReinstatedWrites(), principal, count)
+		}
+		lowerFirstReinstatedTime(total, part.GetFirstReinstatedTime())
 		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()
 		total.NeedsEveryCopy = total.GetNeedsEveryCopy() || part.GetNeedsEveryCopy()
 		total.HistoryIncomplete = total.GetHistoryIncomplete() || part.GetHistoryIncomplete()
@@ -271,9 +275,9 @@ func addAdminAccounts(plan *vaultv1.RestorePlan, count uint64, names ...string) 
 	plan.RegrantedAdminAccounts = slices.Concat(listed, names[:min(len(names), registry.MaxReportEntries-len(listed))])
 }
 
-func addUndoneWrites(plan *vaultv1.RestorePlan, principal string, count uint64) {
-	if _, isListed := plan.GetUndoneWrites()[principal]; !isListed && len(plan.GetUndoneWrites()) >= registry.MaxReportEntries {
+func addWriteCount(counts map[string]uint64, principal string, count uint64) {
+	if _, isListed := counts[principal]; !isListed && len(counts) >= registry.MaxReportEntries {
 		principal = otherPrincipals
 	}
-	plan.UndoneWrites[principal] += count
+	counts[principal] += count
 }

@@ -15,6 +15,8 @@ import (
 // step is a nodepb.RestoreStep whose document has not been read yet.
 type step struct {
 	message *nodepb.RestoreStep
+	// change is that of the account or token row. It is nil for an account of which only the document differs.
+	change *rowChange
 	// document is the version that attachDocument puts into message, or nil.
 	document *history.Version
 	// liveAccount is the live row that an account's restoration replaces, or nil.
@@ -60,7 +62,7 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 			removal := &nodepb.TokenRemoval{AccountUid: change.key.UID, TokenId: change.key.TokenID[:]}
 			message := account.newMessage()
 			message.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: removal}
-			err = emit(step{message: message})
+			err = emit(step{message: message, change: change})
 		}
 		if err != nil {
 			return err
@@ -96,7 +98,7 @@ func (c *comparison) emitAccountStep(ctx context.Context, account *accountChange
 	if err != nil || documentChange == nil && isSameAccount(live, account.target) {
 		return err
 	}
-	restoration, result := &nodepb.AccountRestoration{Row: account.target}, step{message: account.newMessage(), liveAccount: live}
+	restoration, result := &nodepb.AccountRestoration{Row: account.target}, step{message: account.newMessage(), change: account.row, liveAccount: live}
 	result.message.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: restoration}
 	restoration.Document, result.document = resolveDocument(documentChange)
 	return emit(result)
@@ -158,7 +160,7 @@ func emitTokenStep(account *accountChanges, change, documentChange *rowChange, e
 		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}
 	restoration.WithdrawnScopes = registry.GetAccountAccess(account.target, change.key.UID).ListMissingScopes(restoration.Row.GetScopes())
-	result := step{message: account.newMessage(), isLiveToken: change.isLive}
+	result := step{message: account.newMessage(), change: change, isLiveToken: change.isLive}
 	result.message.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: restoration}
 	restoration.Document, result.document = resolveDocument(documentChange)
 	return emit(result)

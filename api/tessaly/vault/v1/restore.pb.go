@@ -282,8 +282,13 @@ type RestorePlan struct {
 	// The restore crosses a recovery. Without the revocations of every copy, it could
 	// make a revoked token valid.
 	NeedsEveryCopy bool `protobuf:"varint,11,opt,name=needs_every_copy,json=needsEveryCopy,proto3" json:"needs_every_copy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The writes up to the target time that have been undone since, and that this restore brings back, by principal: those that
+	// an earlier restore undid, and those of blocked_principals whose access another principal removed.
+	ReinstatedWrites map[string]uint64 `protobuf:"bytes,12,rep,name=reinstated_writes,json=reinstatedWrites,proto3" json:"reinstated_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The commit time of the first of them.
+	FirstReinstatedTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=first_reinstated_time,json=firstReinstatedTime,proto3" json:"first_reinstated_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -391,6 +396,20 @@ func (x *RestorePlan) GetNeedsEveryCopy() bool {
 		return x.NeedsEveryCopy
 	}
 	return false
+}
+
+func (x *RestorePlan) GetReinstatedWrites() map[string]uint64 {
+	if x != nil {
+		return x.ReinstatedWrites
+	}
+	return nil
+}
+
+func (x *RestorePlan) GetFirstReinstatedTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstReinstatedTime
+	}
+	return nil
 }
 
 type ApproveRestoreRequest struct {
@@ -764,7 +783,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xb9\x05\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xb0\a\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -778,8 +797,13 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x12regranted_accounts\x18\t \x03(\tR\x11regrantedAccounts\x120\n" +
 	"\x14may_lack_revocations\x18\n" +
 	" \x01(\bR\x12mayLackRevocations\x12(\n" +
-	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x1a?\n" +
+	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x12`\n" +
+	"\x11reinstated_writes\x18\f \x03(\v23.tessaly.vault.v1.RestorePlan.ReinstatedWritesEntryR\x10reinstatedWrites\x12N\n" +
+	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
+	"\x15ReinstatedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
@@ -829,7 +853,7 @@ func file_api_tessaly_vault_v1_restore_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_restore_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	(*PlanRestoreRequest)(nil),       // 0: tessaly.vault.v1.PlanRestoreRequest
 	(*FindEarlierWritesRequest)(nil), // 1: tessaly.vault.v1.FindEarlierWritesRequest
@@ -842,43 +866,46 @@ var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	(*RestoreApproval)(nil),          // 8: tessaly.vault.v1.RestoreApproval
 	(*GetApprovalResponse)(nil),      // 9: tessaly.vault.v1.GetApprovalResponse
 	nil,                              // 10: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	(*v1.RestoreSpecification)(nil),  // 11: tessaly.v1.RestoreSpecification
-	(*timestamppb.Timestamp)(nil),    // 12: google.protobuf.Timestamp
-	(*v1.RestoreReport)(nil),         // 13: tessaly.v1.RestoreReport
-	(*v1.RestoreStatus)(nil),         // 14: tessaly.v1.RestoreStatus
+	nil,                              // 11: tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
+	(*v1.RestoreSpecification)(nil),  // 12: tessaly.v1.RestoreSpecification
+	(*timestamppb.Timestamp)(nil),    // 13: google.protobuf.Timestamp
+	(*v1.RestoreReport)(nil),         // 14: tessaly.v1.RestoreReport
+	(*v1.RestoreStatus)(nil),         // 15: tessaly.v1.RestoreStatus
 }
 var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
-	11, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	11, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	12, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	12, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
 	3,  // 2: tessaly.vault.v1.EarlierWrites.series:type_name -> tessaly.vault.v1.EarlierWriteSeries
-	12, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
-	12, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
-	13, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
+	13, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
+	13, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
+	14, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
 	10, // 6: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	12, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
-	11, // 8: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	13, // 9: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
-	11, // 10: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
-	12, // 11: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
-	13, // 12: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
-	8,  // 13: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
-	0,  // 14: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
-	1,  // 15: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
-	5,  // 16: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
-	7,  // 17: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
-	7,  // 18: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	7,  // 19: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 20: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
-	2,  // 21: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
-	6,  // 22: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
-	9,  // 23: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
-	14, // 24: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	14, // 25: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
+	11, // 8: tessaly.vault.v1.RestorePlan.reinstated_writes:type_name -> tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
+	13, // 9: tessaly.vault.v1.RestorePlan.first_reinstated_time:type_name -> google.protobuf.Timestamp
+	12, // 10: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	14, // 11: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
+	12, // 12: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
+	13, // 13: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
+	14, // 14: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
+	8,  // 15: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
+	0,  // 16: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	1,  // 17: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
+	5,  // 18: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
+	7,  // 19: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
+	7,  // 20: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	7,  // 21: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	4,  // 22: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
+	2,  // 23: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
+	6,  // 24: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
+	9,  // 25: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
+	15, // 26: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	15, // 27: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_restore_proto_init() }
@@ -892,7 +919,7 @@ func file_api_tessaly_vault_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_restore_proto_rawDesc), len(file_api_tessaly_vault_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,7 +39,7 @@ type RestoreServiceClient interface {
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(ctx context.Context, in *PlanRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
 	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
-	// blocked_principals made at or before the target time, which the restore therefore keeps.
+	// blocked_principals made at or before the target time, which the restore therefore keeps or brings back.
 	FindEarlierWrites(ctx context.Context, in *FindEarlierWritesRequest, opts ...grpc.CallOption) (*EarlierWrites, error)
 	// ApproveRestore durably approves an open job, which the copy then applies. Send it to every copy:
 	// they divide the shards among them, and take over from one that fails.
@@ -131,7 +131,7 @@ type RestoreServiceServer interface {
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(context.Context, *PlanRestoreRequest) (*RestorePlan, error)
 	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
-	// blocked_principals made at or before the target time, which the restore therefore keeps.
+	// blocked_principals made at or before the target time, which the restore therefore keeps or brings back.
 	FindEarlierWrites(context.Context, *FindEarlierWritesRequest) (*EarlierWrites, error)
 	// ApproveRestore durably approves an open job, which the copy then applies. Send it to every copy:
 	// they divide the shards among them, and take over from one that fails.

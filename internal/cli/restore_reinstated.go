@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/logentry"
+)
+
+// maxQuestionPrincipals bounds the principals that a confirmation names.
+const maxQuestionPrincipals = 3
+
+// reinstatedWritesOutput is the writes that were undone, and that a restore brings back. Its methods accept a nil receiver.
+type reinstatedWritesOutput struct {
+	Counts map[string]uint64 `json:"counts"`
+	// UndoTime is the last target time that precedes all of them.
+	UndoTime timestamp `json:"undo_time"`
+}
+
+// newReinstatedWritesOutput returns nil if the plan has no such write.
+func newReinstatedWritesOutput(plan *vaultv1.RestorePlan) *reinstatedWritesOutput {
+	if len(plan.GetReinstatedWrites()) == 0 {
+		return nil
+	}
+	return &reinstatedWritesOutput{plan.GetReinstatedWrites(), timestamp(plan.GetFirstReinstatedTime().AsTime().Add(-time.Nanosecond))}
+}
+
+func (o *reinstatedWritesOutput) listPrincipals() []string {
+	if o == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(o.Counts))
+}
+
+func (o *reinstatedWritesOutput) printText(output io.Writer) {
+	if o == nil {
+		return
+	}
+	rows := convertAll(o.listPrincipals(), func(principal string) []string { return []string{principal, fmt.Sprint(o.Counts[principal])} })
+	printRestoreList(output, []string{"PRINCIPAL", "UNDONE WRITES THAT COME BACK"}, 0, rows)
+	_, _ = fmt.Fprintf(output, "Warning: these writes were undone, but the target time has them, so they come back with their tokens and scopes.\n"+
+		"To keep them undone: --to %s\n", o.UndoTime)
+}
+
+// formatClause returns the end of a confirmation's question.
+func (o *reinstatedWritesOutput) formatClause() string {
+	principals := o.listPrincipals()
+	if len(principals) == 0 {
+		return ""
+	} else if len(principals) > maxQuestionPrincipals {
+		principals = append(principals[:maxQuestionPrincipals], "and others")
+	}
+	return fmt.Sprintf(", although undone writes of %s come back", strings.Join(principals, ", "))
+}
+
+// findTargetBeforeUndoneWrites returns the latest time, up to the suggestion's, whose restore brings back no write that another has undone.
+func (app *application) findTargetBeforeUndoneWrites(ctx context.Context, vault *vaultClient, suggestion client.Restore) (time.Time, error) {
+	// A plan is costly, and finds nothing unless a restore has run since.
+	hasRestore, err := app.hasRestoreSince(ctx, vault, suggestion)
+	for hasRestore && err == nil {
+		// The operator's own plan reports unverified history.
+		request := &vaultv1.PlanRestoreRequest{Specification: suggestion.BuildSpecification(), AllowUncheckedImage: true}
+		result := callRestoreCopies(ctx, vault, vaultv1.RestoreServiceClient.PlanRestore, request)[0]
+		reinstated := newReinstatedWritesOutput(result.value)
+		if reinstated == nil {
+			return suggestion.TargetTime, result.err
+		}
+		suggestion.TargetTime = time.Time(reinstated.UndoTime)
+	}
+	return suggestion.TargetTime, err
+}
+
+func (app *application) hasRestoreSince(ctx context.Context, vault *vaultClient, suggestion client.Restore) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, app.timeout)
+	defer cancel()
+	// No difference between the clocks may hide the newest restore.
+	request := &vaultv1.GetTimelineRequest{
+		StartSecond: suggestion.TargetTime.Unix(), EndSecond: time.Now().AddDate(1, 0, 0).Unix(),
+		Prefix: suggestion.Range.Prefix, Operation: logentry.FormatOperation(logentry.OperationType_OPERATION_TYPE_RESTORE),
+	}
+	result := callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.Timeline, error) {
+		return vaultv1.NewAuditServiceClient(connection).GetTimeline(ctx, request)
+	})[0]
+	return len(result.value.GetSeries()) > 0, result.err
+}
