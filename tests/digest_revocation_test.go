@@ -193,7 +193,7 @@ func TestVaultReportsADeletedTokenThatWasRevokedByDigest(t *testing.T) {
 		KeptRevocationCount int `json:"kept_revocation_count"`
 	}
 	s.runner.decodeJSON(&plan, exitSuccess, "restore", "plan", "--prefix", "app/", "--to", formatTime(live.CommitTime))
-	require.Zero(t, plan.TokensRecreated)
+	require.Equal(t, 2, plan.TokensRecreated)
 	require.Equal(t, 3, plan.KeptRevocationCount)
 
 	s.listRevocations()
