@@ -61,9 +61,9 @@ type run struct {
 	faults     []fault
 	// maxVotersPerZone is the setting at the bootstrap. Each zone has at least that many stores.
 	maxVotersPerZone int
-	// sequences follow the rounds. With hasSlowElections there are no rounds, since serviceBound would not hold.
-	sequences        []voterSequence
+	// hasSlowElections is set for sequences that need it. It excludes the rounds, since serviceBound would not hold.
 	hasSlowElections bool
+	sequences        []voterSequence
 	// commands counts those that run in the background.
 	commands sync.WaitGroup
 
@@ -196,7 +196,7 @@ func (r *run) runRounds() bool {
 	if r.lateStore != nil && !r.returnAfterBootstrap(r.lateStore) {
 		return false
 	}
-	if r.hasSlowElections {
+	if r.hasSlowElections || len(r.sequences) > 0 && len(r.options.Faults) == 0 {
 		return r.runSequences()
 	}
 	for range roundCount {

@@ -266,8 +266,10 @@ func (r *run) trustDuringMove() bool {
 	returning := stores[:pick([]int{2, 2, 3})+2*(r.maxVotersPerZone-1)]
 	// The first store by name installs the epoch.
 	slices.SortFunc(returning, func(left, right *server) int { return cmp.Compare(left.Name, right.Name) })
-	r.drainStore(nil)
-	r.waitForNewLearner()
+	if r.drainStore(nil); r.maxVotersPerZone == 1 {
+		r.waitForNewLearner()
+	}
+	r.changeVotersPerZone(nil)
 	// Delays widen the intervals in which only some stores have logged or applied a change.
 	var ends []func()
 	for _, lagging := range returning {

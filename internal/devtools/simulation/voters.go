@@ -43,7 +43,8 @@ func isVoterFault(name string) bool {
 		slices.ContainsFunc(slices.Concat(compoundSequences, splitSequences), func(sequence voterSequence) bool { return sequence.name == name })
 }
 
-// chooseVoters sets maxVotersPerZone and the sequences.
+// chooseVoters sets maxVotersPerZone and the sequences. A run's memory grows with its replicas and its duration, so more voters
+// get fewer shards, and the sequences replace the rounds unless other faults are named.
 func (r *run) chooseVoters() {
 	isNamed := func(sequence voterSequence) bool { return slices.Contains(r.options.Faults, sequence.name) }
 	switch {
@@ -57,13 +58,14 @@ func (r *run) chooseVoters() {
 		r.maxVotersPerZone = 1
 		return
 	}
+	r.shardCount = min(r.shardCount, uint32(4-r.maxVotersPerZone))
 	r.options.Faults = filter(r.options.Faults, func(name string) bool { return name != sixVotersLayout && name != nineVotersLayout })
 	if len(r.options.Faults) > 0 {
 		r.sequences, r.hasSlowElections = filter(slices.Concat(compoundSequences, splitSequences), isNamed), slices.ContainsFunc(splitSequences, isNamed)
 	} else if r.hasSlowElections = hasChance(25); r.hasSlowElections {
 		r.sequences = shuffle(splitSequences)[:1]
 	} else {
-		r.sequences = shuffle(compoundSequences)[:rand.IntN(2)]
+		r.sequences = shuffle(compoundSequences)[:pick([]int{0, 0, 2})]
 	}
 }
 
