@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
@@ -40,4 +43,15 @@ func TestImageMustEqualTheWitnessAfterItsWrites(t *testing.T) {
 	} {
 		require.ErrorIs(t, compareImage(text), errImagesDiffer, "rows=%q", text)
 	}
+}
+
+func TestStoresOfOneZoneDoNotConfirmAnImage(t *testing.T) {
+	description := &nodepb.DescribeFeedResponse{Replicas: []*nodepb.FeedReplica{{}}}
+	credentials := pkitest.NewCluster(t).IssueCredentials(t, pki.Identity{Role: pki.RoleOperator, Name: "test"})
+	stores := &Stores{credentials: credentials, stores: map[string]*Store{
+		"a1": {Name: "a1", zone: "a", description: description}, "a2": {Name: "a2", zone: "a", description: description},
+	}}
+	f := &follower{options: &Options{Stores: stores}, shard: new(history.Shard)}
+	_, err := f.pullStoreImage(t.Context(), nil)
+	require.ErrorIs(t, err, errNoWitness)
 }
