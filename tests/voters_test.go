@@ -3,6 +3,7 @@ package tests
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -150,7 +151,8 @@ func TestDrainWithoutASpareStoreLeavesFiveVoters(t *testing.T) {
 	_, _, stderr := runner.runProcess(append(drain, "b1")...)
 	require.Contains(t, stderr, "two zones are no majority")
 	runner.runText(exitSuccess, append(drain, "a1", "--cancel")...)
-	c.waitForVoters(6, survivesTwoStores)
+	stdout, _ := runner.runText(exitSuccess, "--timeout", testTimeout.String(), "cluster", "status", "--wait")
+	require.Equal(t, sixVoters.ShardCount+1, strings.Count(stdout, "a1,a2,b1,b2,c1,c2"), stdout)
 	load.finish("a1")
 }
 

@@ -82,7 +82,7 @@ node answered. The cluster is healthy if every shard has a leader and no node ha
 				if last = status; !wait {
 					return ""
 				}
-				return cmp.Or(newClusterStatusOutput(status).describeFirstProblem(), describeLaggingVoter(previous, status))
+				return cmp.Or(newClusterStatusOutput(status).describeFirstProblem(), describeLaggingVoter(previous, status), describePendingResize(status))
 			})
 			if err != nil {
 				return err

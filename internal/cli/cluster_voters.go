@@ -12,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // votersOutput is the JSON result of set-voters-per-zone.
@@ -62,8 +63,8 @@ func waitUntilResized(ctx context.Context, app *application, expected votersOutp
 	err := app.pollClusterStatus(ctx, func(status *tessalyv1.ClusterStatus) string {
 		if actual = int(status.VotersPerZone); status.TopologyVersion < expected.TopologyVersion {
 			return "waiting for the nodes to learn the setting"
-		} else if count := countResizingGroups(status); count > 0 && actual == expected.VotersPerZone {
-			return fmt.Sprintf("%d groups remain; each needs %d healthy stores with space for it in each zone", count, actual)
+		} else if actual == expected.VotersPerZone {
+			return describePendingResize(status)
 		}
 		return ""
 	})
@@ -77,15 +78,22 @@ func waitUntilResized(ctx context.Context, app *application, expected votersOutp
 	}
 }
 
-// countResizingGroups counts the groups whose leader does not have the configured number of voters yet.
-func countResizingGroups(status *tessalyv1.ClusterStatus) (count int) {
+// describePendingResize returns "" if every group has a leader, and as many voters as the setting and the stores allow.
+func describePendingResize(status *tessalyv1.ClusterStatus) string {
+	var nodes []*nodepb.Node
+	for _, node := range status.Nodes {
+		nodes = append(nodes, &nodepb.Node{Zone: node.Zone, StoreId: node.StoreId, Draining: node.Draining})
+	}
+	voterCount, groupCount := placement.CountPossibleVoters(nodes, max(int(status.VotersPerZone), 1)), 0
 	for _, group := range append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...) {
-		if group.GetLeader() == "" || len(group.Voters) != placement.GroupZoneCount*int(status.VotersPerZone) ||
-			!slices.Equal(group.Voters, group.Placement) {
-			count++
+		if group.GetLeader() == "" || len(group.Voters) != voterCount || !slices.Equal(group.Voters, group.Placement) {
+			groupCount++
 		}
 	}
-	return count
+	if groupCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d groups remain; each needs %d healthy stores with space for it", groupCount, voterCount)
 }
 
 // faultToleranceOutput is the JSON form of a FaultTolerance.

@@ -39,8 +39,8 @@ func setVotersPerZone(next *nodepb.Topology, votersPerZone uint32) error {
 // checkDrain refuses a drain that would cost a group more than the drained voter. Only the zone rule takes further ones.
 func checkDrain(current, next *nodepb.Topology) error {
 	votersPerZone := GetVotersPerZone(next)
-	if remainingCount := countPossibleVoters(next.Nodes, votersPerZone); remainingCount >= GroupZoneCount &&
-		remainingCount < countPossibleVoters(current.Nodes, votersPerZone)-1 {
+	if remainingCount := CountPossibleVoters(next.Nodes, votersPerZone); remainingCount >= GroupZoneCount &&
+		remainingCount < CountPossibleVoters(current.Nodes, votersPerZone)-1 {
 		return apierror.New(reasonPrecondition, "the drain would leave store_counts=%v, of which two zones are no majority at voters_per_zone=%d: "+
 			"add a store first, or run 'tessaly cluster set-voters-per-zone' with a lower value",
 			mapZones(next.Nodes).countByZone(listUsableStores(next.Nodes)), votersPerZone)

@@ -102,14 +102,14 @@ func listUsableStores(nodes []*nodepb.Node) (storeIDs []uint64) {
 	return storeIDs
 }
 
-// countPossibleVoters returns the size of the largest placement on the nodes.
-func countPossibleVoters(nodes []*nodepb.Node, votersPerZone int) int {
+// CountPossibleVoters returns the size of the largest placement on the nodes.
+func CountPossibleVoters(nodes []*nodepb.Node, votersPerZone int) int {
 	return len(mapZones(nodes).fillPlacement(nil, listUsableStores(nodes), votersPerZone, nil))
 }
 
 // requireStoresPerZone checks that the nodes can give a group all of its voters.
 func requireStoresPerZone(nodes []*nodepb.Node, votersPerZone int) error {
-	if countPossibleVoters(nodes, votersPerZone) < GroupZoneCount*votersPerZone {
+	if CountPossibleVoters(nodes, votersPerZone) < GroupZoneCount*votersPerZone {
 		return fmt.Errorf("voters_per_zone=%d needs %d zones with that many stores that are not draining, but store_counts=%v",
 			votersPerZone, GroupZoneCount, mapZones(nodes).countByZone(listUsableStores(nodes)))
 	}

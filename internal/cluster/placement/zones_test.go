@@ -130,7 +130,7 @@ func TestEveryStepKeepsTheZoneRule(t *testing.T) {
 		clear(m.isCopying)
 		m.converge()
 		require.Subset(t, listUsableStores(m.current.Nodes), m.configuration.Voters, "every accepted drain finishes")
-		require.Len(t, m.configuration.Voters, countPossibleVoters(m.current.Nodes, GetVotersPerZone(m.current)))
+		require.Len(t, m.configuration.Voters, CountPossibleVoters(m.current.Nodes, GetVotersPerZone(m.current)))
 	})
 }
 
