@@ -18,7 +18,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 
 ## Bugs
 
-One entry per bug. The [README](../README.md#known-issues) lists those that are open, and [the cost of the fixes](cost-of-the-fixes.md) has their joint measurement.
+One entry per bug. [Known issues](../docs/known-issues.md) lists those that are open, and [the cost of the fixes](cost-of-the-fixes.md) has their joint measurement.
 
 - [The acceptance ignored a copy that missed the approval](bug-acceptance-ignored-returned-copy.md)
 - [An acceptance timed out on the prefix revocations of an earlier release](bug-acceptance-timed-out-on-old-prefix-rows.md)
