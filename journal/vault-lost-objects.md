@@ -1,0 +1,21 @@
+# No loss of an object is final
+
+**Problem.** A model-run review found that a temporary `SlowDownRead` was signed as a loss, and the object never read again. [Two](bug-damaged-bucket-object.md)
+[earlier](bug-unreadable-segment-stopped-verification.md) fixes had each added errors to a list of final ones. No list is right: a listed error can pass, and an unlisted one, such as `EACCES`, stopped verification and backfills.
+
+**Decision.** Every failed read of one object becomes an open gap, and the node keeps reading the object. Only wrong bytes allow `permanent`, and that gap closes too.
+
+| How a gap closes | Verdict (by reasoning; the rejected ones were not built) |
+|---|---|
+| Remove the number from `lost_manifests` | The index has no log and replays only newer manifests, so a crash would leave claimed entries unindexed. |
+| Backfill from the old segment | It doubles a lost bucket and drops receipt times. Used only for a segment that extends beyond the gap, or whose manifest no successor signed. |
+| Append a manifest with the old descriptor | Chosen. Replay, holds and the previous release treat it as any segment, so the format is unchanged. |
+
+A manifest that the chain skipped never fills an epoch boundary. An image is copied under a new ID, and only if its state is not restorable: one that was built on a store's image must not return after a backfill has replaced that.
+Expiry used to pass over an unreadable manifest, and now keeps it until a later segment has expired.
+
+**Wrong guess.** The entries of an unreadable manifest are bounded by its neighbors' heads. Always adding one sequence, for a skipped manifest, kept an unrelated adjacent gap open.
+
+**Evidence.** Three copies of e4225d2 signed a copied MinIO bucket as permanently lost. 12 s after their upgrade they had no gap, and a restore succeeded (one run). `TestAnyLostObjectsAreRecovered` hides random objects.
+
+**Cost.** A deleted object is an open gap until it expires, which raises only the warning alert. An object with wrong bytes is downloaded every 10 s while no source fills its gap.
