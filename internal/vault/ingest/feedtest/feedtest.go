@@ -249,3 +249,8 @@ func (s *store) AcknowledgeArchive(ctx context.Context, request *nodepb.Acknowle
 		return nil
 	})
 }
+
+// ReadRecovery returns an empty row, so the vault takes the first state of an epoch from the stores' images.
+func (s *store) ReadRecovery(ctx context.Context, _ *nodepb.ReadRecoveryRequest) (*logentry.RecoveryRow, error) {
+	return new(logentry.RecoveryRow), s.serve(ctx, func(string) error { return nil })
+}
