@@ -12,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkitest"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
 // parseAccountRows returns a batch for each NAME=VALUE in text.
@@ -51,7 +52,7 @@ func TestStoresOfOneZoneDoNotConfirmAnImage(t *testing.T) {
 	stores := &Stores{credentials: credentials, stores: map[string]*Store{
 		"a1": {Name: "a1", zone: "a", description: description}, "a2": {Name: "a2", zone: "a", description: description},
 	}}
-	f := &follower{options: &Options{Stores: stores}, shard: new(history.Shard)}
+	f := &follower{options: &Options{Stores: stores}, shard: historytest.OpenArchive(t, historytest.NewOptions(t), 1).ListShards()[0]}
 	_, err := f.pullStoreImage(t.Context(), nil)
 	require.ErrorIs(t, err, errNoWitness)
 }
