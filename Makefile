@@ -4,26 +4,43 @@ BUF := $(GO) tool -modfile=tools/generate/go.mod buf
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY := dist
 
-.PHONY: build test test-race test-upgrade simulate integration lint generate verify warm-caches release
+.PHONY: build test test-long test-long-packages test-long-processes test-race test-race-packages test-race-processes
+.PHONY: test-upgrade simulate integration lint typecheck generate verify warm-caches release
 
 # Builds bin/tessaly.
 build:
 	$(GO) build -o bin/tessaly ./cmd/tessaly
 
-# Runs every test that needs only Go, including those on clusters of real processes. The tag testhooks adds what
-# no release binary may have, and the last line tests that a build without it refuses that.
-test:
-	$(GO) test -tags testhooks -timeout 1h ./...
-	$(GO) test -run TestReleaseBuild ./internal/vault
+# In-process clusters that are starved for a second lose their leaders. So no package runs beside ./tests: each of its nodes
+# is a session, and Linux divides the CPUs among sessions. The tag testhooks adds what no release binary may have.
+GO_TEST := $(GO) test -tags testhooks -timeout 2h
+PACKAGES = $$($(GO) list -tags testhooks ./... | grep -v '/tests$$')
 
-# The race detector multiplies CPU time, and in-process clusters that are starved for a second lose their leaders. So few
-# packages run at once, and none beside ./tests: each of its nodes is a session, and Linux divides the CPUs among sessions.
-# The freshness simulation has one goroutine, so a few seeds are enough here. Its mutants run in child processes without
-# the detector, exactly as in `make test`.
-test-race:
-	TESSALY_SEED_COUNT=10 $(GO) test -race -tags testhooks -timeout 1h -p 4 -skip TestSimulationDetectsRemovedRules \
-		$$($(GO) list ./... | grep -v '/tests$$')
-	$(GO) test -race -tags testhooks -timeout 1h ./tests
+# Runs the tests of every package, the simulations, and the short suite on clusters of real processes. The first line tests
+# that a build without testhooks refuses them.
+test:
+	$(GO) test -run TestReleaseBuild ./internal/vault/setup
+	$(GO_TEST) -short $(PACKAGES)
+	$(GO_TEST) -short ./tests
+
+# Runs in full every package in which -short skips a test.
+test-long: test-long-packages test-long-processes
+
+test-long-packages:
+	$(GO_TEST) $(filter-out ./tests/,$(sort $(dir $(shell grep -rlF --include='*_test.go' 'testing.Short()' .))))
+
+test-long-processes:
+	$(GO_TEST) ./tests
+
+test-race: test-race-packages test-race-processes
+
+# The race detector multiplies CPU time, so few packages run at once. The freshness simulation has one goroutine, so a few
+# seeds are enough here. Its mutants run in child processes without the detector, exactly as in `make test-long`.
+test-race-packages:
+	TESSALY_SEED_COUNT=10 $(GO_TEST) -race -p 4 -skip TestSimulationDetectsRemovedRules $(PACKAGES)
+
+test-race-processes:
+	$(GO_TEST) -race ./tests
 
 # Simulates SEED_COUNT clusters, on all cores. `make simulate SEED=n` replays one with its logs and its history.
 # FAULTS=kill,pause limits the faults.
@@ -52,6 +69,10 @@ lint:
 	$(GO) vet -tags integration,fixture,simulation ./...
 	$(LINT) run --allow-parallel-runners ./...
 
+# Checks the types of the Python programs. It needs mypy.
+typecheck:
+	mypy --strict --cache-dir /dev/null $$(git ls-files '*.py')
+
 # Regenerates the protobuf code, the HTTP/JSON handlers and the OpenAPI file.
 generate:
 	$(BUF) generate
@@ -63,12 +84,11 @@ verify: lint generate
 	$(GO) mod tidy -diff
 	git diff --exit-code -- '*.pb.go' '*.pb.gw.go' api/openapi.swagger.json
 
-# Compiles and analyzes what test-race, integration and verify need, without running a test or changing a file.
+# Compiles the tests and the protobuf compiler, without running a test or changing a file.
 warm-caches:
-	$(GO) test -race -tags testhooks -exec true ./...
-	$(GO) test -tags integration -exec true $(sort $(dir $(INTEGRATION_FILES)))
-	$(BUF) lint
-	$(MAKE) lint
+	$(BUF) --version
+	$(GO_TEST) -exec true ./... >/dev/null
+	$(GO_TEST) -race -exec true ./... >/dev/null
 
 # Writes one archive per platform, with a static binary, docs/ and deploy/, and the archives' checksums.
 release:

@@ -92,14 +92,21 @@ func inspectAndDestroy(t *testing.T, cluster *devcluster.Cluster) {
 			}
 		}
 	}
-	if t.Failed() && os.Getenv(keepClustersVariable) != "" {
-		t.Logf("keeping directory=%s", cluster.Directory())
-		require.NoError(t, cluster.Down())
-		return
-	}
-	for name, log := range logs {
-		if lines := strings.Split(log, "\n"); t.Failed() {
-			t.Logf("end of the log of node=%s:\n%s", name, strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n"))
+	destroyCluster(t, cluster)
+}
+
+// destroyCluster logs the end of each node's log if the test has failed. keepClustersVariable then keeps the directory.
+func destroyCluster(t *testing.T, cluster *devcluster.Cluster) {
+	if t.Failed() {
+		for _, node := range cluster.Manifest().Nodes {
+			content, _ := os.ReadFile(node.LogFile) // A node that never started has no log.
+			lines := strings.Split(string(content), "\n")
+			t.Logf("end of the log of node=%s:\n%s", node.Name, strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n"))
+		}
+		if os.Getenv(keepClustersVariable) != "" {
+			t.Logf("keeping directory=%s", cluster.Directory())
+			require.NoError(t, cluster.Down())
+			return
 		}
 	}
 	require.NoError(t, cluster.Destroy())

@@ -30,7 +30,16 @@ const (
 )
 
 // clusterSlots bounds the number of clusters that run at once, and with it their CPU use and their fsyncs.
-var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/4, 2), 8))
+var clusterSlots = make(chan struct{}, getClusterSlotCount())
+
+// getClusterSlotCount gives each cluster 1.5 cores, or 4 with the race detector. See journal/test-suite-cost.md.
+func getClusterSlotCount() int {
+	slotCount := runtime.GOMAXPROCS(0) * 2 / 3
+	if hasRaceDetector() {
+		slotCount = runtime.GOMAXPROCS(0) / 4
+	}
+	return min(max(slotCount, 2), 12)
+}
 
 func hasRaceDetector() bool {
 	info, _ := debug.ReadBuildInfo()
@@ -69,6 +78,7 @@ func runLongSubtests(t *testing.T, names []string, run func(t *testing.T, name s
 
 // acquireClusterSlot marks t as parallel, and waits until it may start a cluster.
 func acquireClusterSlot(t *testing.T) {
+	skipOutsideShortSuite(t)
 	if _, isLong := longSubtests.Load(t); !isLong {
 		t.Parallel()
 	}

@@ -44,7 +44,7 @@ func startVerifiedCluster(t *testing.T) *devcluster.Cluster {
 	acquireClusterSlot(t)
 	cluster, err := verify.StartCluster(t.Context(), devcluster.Options{})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
+	t.Cleanup(func() { destroyCluster(t, cluster) })
 	return cluster
 }
 

@@ -77,6 +77,9 @@ var mutants = []mutant{
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires
 // the simulation to report a reply that is not linearizable. The shipped code needs no switch for this.
 func TestSimulationDetectsRemovedRules(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles each mutant; `make test-long` runs it")
+	}
 	for _, removed := range mutants {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
