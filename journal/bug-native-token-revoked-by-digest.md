@@ -64,3 +64,11 @@ Once every store is upgraded, one of an earlier release cannot join, since it wo
 `TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard` had required an acknowledgement without the other shard, and now requires the effect without one.
 
 **Cost.** No `imported_sha256` is acknowledged while a shard is unreachable or a store is not upgraded. Each keeps one row on every shard. Revocations by ID, by OAuth and by `token revoke -` are unaffected.
+
+## A restore returns the record
+
+Skipping the token kept it invalid, but lost a record and a document that the target time had, even if the revocation preceded that time. An independent model-run test found this.
+
+Recreating only the tokens whose IDs are revoked would have fixed that test, but not a token that was deleted first, whose ID no search has found. So a restore now always recreates the record, and revokes its ID in the same entry if a wildcard covers it.
+That also removes the exception for imported tokens. The first version made `vault revocations` skip such a token as `revoked_by_others`, because the job is the principal of that row. The list now disregards it.
+`TestRestoreRecreatesTheRecordsOfTokensThatWereRevokedByDigest` covers both orders and the list.
