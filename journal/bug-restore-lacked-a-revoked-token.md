@@ -9,3 +9,6 @@
 The account's history was not kept, so this is not proven.
 
 **Attempt.** `TestLifeCycleEqualsModel` excuses a missing token of a deleted account. With that excuse removed before the sweep, 40 seeds passed, each with three recoveries.
+
+**A second candidate.** Restores [omitted a native token that was revoked by its SHA-256](bug-native-token-revoked-by-digest.md#a-restore-returns-the-record), which gives exactly this symptom: `NOT_FOUND` and `REVOKED`.
+Whether that test revoked the token so is not recorded. That bug is fixed, and a [later soak](model-soak.md) found no missing record.

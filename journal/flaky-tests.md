@@ -51,7 +51,7 @@ Most have one of two forms. A test assumed that a request is sent once, although
 
 - `TestGracefulStopFailsNoHTTPRequest` lost one request once, at a load average of 80 on 8 cores. A connection in the accept queue is reset when the port closes, and an idle one can close under a request. Which happened is not known.
 - One `verify` run, at a load average of 185, got no answer within the Go client's 200 ms for two minutes.
-- `TestLifeCycleEqualsModel` failed once on a quiet machine, and its log was not kept. 48 further runs of it on a virtual machine passed. So did 88 further seeds, on later code and a saturated machine.
+- `TestLifeCycleEqualsModel` failed once on a quiet machine, and its log was not kept. 48 further runs of it on a virtual machine passed. So did 88 further seeds, on later code and a saturated machine. A [later soak](model-soak.md) found two other causes.
 
 ## The duration of CI
 

@@ -226,6 +226,11 @@ func (c *lifeCycle) applyArchivedRevocations() {
 	if c.archivedRevocations = nil; lost == nil {
 		return
 	}
+	for id := range lost.RevokedIDs {
+		if c.model.Issued[id].IsImported && !c.model.RevokedIDs[id] {
+			c.model.MergeTimes[id] = c.getLiveTime()
+		}
+	}
 	maps.Copy(c.model.RevokedIDs, lost.RevokedIDs)
 	maps.Copy(c.model.CoveredIDs, lost.CoveredIDs)
 	maps.Copy(c.model.RevokedUIDs, lost.RevokedUIDs)
@@ -357,6 +362,10 @@ func (c *lifeCycle) forceRecovery() {
 func (c *lifeCycle) forceRecoveryWithoutVault() {
 	survivor, destroyed := c.pickSurvivor()
 	c.killWithEveryWrite(survivor, destroyed[0])
+	c.loseStoresWithArchivedWrites(destroyed)
+}
+
+func (c *lifeCycle) loseStoresWithArchivedWrites(destroyed []string) {
 	c.loseWrites(destroyed, true)
 	c.startWithEmptyDisks(destroyed)
 	c.waitUntilLost(testShardCount)

@@ -32,6 +32,8 @@ type registryModel struct {
 	LostIDs map[string]bool
 	// RevokedPrefixes has each prefix that was ever revoked, and each such name with a space appended. They cover later imports too.
 	RevokedPrefixes []string
+	// MergeTimes has the time of the recovery that took back an imported token's revocation, which gives its secret a tombstone.
+	MergeTimes map[string]time.Time
 }
 
 // importToken is a write that imports the token that its IssueToken describes. A TTL of zero means no expiry.
@@ -83,6 +85,7 @@ func newRegistryModel() *registryModel {
 	return &registryModel{
 		Issued: map[string]issuedToken{}, CreatedUIDs: map[string][]uint64{},
 		RevokedIDs: map[string]bool{}, CoveredIDs: map[string]bool{}, RevokedUIDs: map[uint64]bool{}, LostIDs: map[string]bool{},
+		MergeTimes: map[string]time.Time{},
 	}
 }
 
@@ -235,6 +238,8 @@ func (m *registryModel) predictCheck(state recordSet, id string, now time.Time) 
 	token, exists := state[id]
 	account := state[token.Account]
 	switch {
+	case !m.MergeTimes[id].IsZero() && m.Issued[id].ExpireTime.After(m.MergeTimes[id]):
+		return client.CheckResult{Reason: tessalyv1.InvalidReason_INVALID_REASON_REVOKED}
 	case m.Issued[id].IsImported && m.LostIDs[id]:
 		return client.CheckResult{Reason: tessalyv1.InvalidReason_INVALID_REASON_MALFORMED}
 	case !m.Issued[id].ExpireTime.After(now):
@@ -399,6 +404,10 @@ func (c *modelCluster) requireModelledToken(event string, registryClient *client
 	mayBeSwept := exists && !state.hasAccount(expected)
 	expectedCheck, actualCheck := c.model.predictCheck(state, id, c.getLiveTime()), c.checkUntilAnswered(registryClient, issued.Secret)
 	actualCheck.Scopes, actualCheck.Audiences, actualCheck.ExpireTime = sortStrings(actualCheck.Scopes), sortStrings(actualCheck.Audiences), actualCheck.ExpireTime.UTC()
+	// A merge omits the revocation of an expired token only if the sweep has passed it.
+	if !c.model.MergeTimes[id].IsZero() && actualCheck.Reason == tessalyv1.InvalidReason_INVALID_REASON_REVOKED {
+		expectedCheck.Reason = actualCheck.Reason
+	}
 	if !mayBeSwept || c.model.RevokedIDs[id] || actualCheck.Reason != tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN {
 		require.Equal(c.t, expectedCheck, actualCheck, event)
 	}

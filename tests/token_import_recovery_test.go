@@ -178,3 +178,17 @@ func TestRevocationOfASecretNeedsTheShardOfItsAlias(t *testing.T) {
 	_, err = service.RevokeToken(c.ctx, &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256(secret)})
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
 }
+
+// The merge of the lost revocation gives the secret a tombstone beside its alias.
+func TestSecretCanBeRevokedAgainAfterARecoveryMergedItsRevocation(t *testing.T) {
+	c := startLifeCycle(t, 1)
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	c.requireImport(client.ImportImported, describeImport(ledgerAccount, "secret"))
+	survivor, destroyed := c.pickSurvivor()
+	c.killWithEveryWrite(survivor, destroyed[0])
+	revocation := client.RevokeImportedToken{SHA256: client.ComputeSHA256("secret")}
+	c.commitWrite(revocation)
+	c.loseStoresWithArchivedWrites(destroyed)
+	c.commitWrite(revocation)
+	c.requireInvalid("secret", client.InvalidRevoked)
+}

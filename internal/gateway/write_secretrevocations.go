@@ -52,10 +52,12 @@ func (g *Gateway) resolveSecrets(ctx context.Context, revocations []*secretRevoc
 	aliases, err := g.proveAliases(ctx, listDigests(revocations))
 	for position, alias := range aliases {
 		revocation, id := revocations[position], alias.ID
-		if !alias.Exists || alias.HasTombstone {
+		// A merge after a recovery can add a tombstone to an alias. The shard then still accepts only the token's ID.
+		if !alias.Exists {
 			id, unresolved = revocation.digestID, append(unresolved, revocation)
 		}
-		revocation.request.TokenId, revocation.request.ImportedSha256, revocation.hasTombstone = id.String(), "", alias.HasTombstone
+		revocation.request.TokenId, revocation.request.ImportedSha256 = id.String(), ""
+		revocation.hasTombstone = alias.HasTombstone && !alias.Exists
 	}
 	return unresolved, err
 }
