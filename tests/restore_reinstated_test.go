@@ -2,9 +2,11 @@ package tests
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
@@ -84,4 +86,29 @@ func TestPlanReportsABlockedPrincipalsWritesThatAnOperatorHasUndone(t *testing.T
 	c.commitWrite(client.DeleteToken{TokenID: stolen.TokenID})
 	require.Empty(t, c.planReinstatedWrites(stolen.CommitTime).Counts)
 	require.Equal(t, map[string]int{thief: 1}, c.planReinstatedWrites(stolen.CommitTime, "--block", thief).Counts)
+}
+
+func TestPlanNeverSaysThatWithdrawnAccessOfABlockedPrincipalStays(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	thief, writeAsThief := c.createWriter("admin/thief")
+	job, writeAsJob := c.createWriter("admin/job")
+	for _, name := range []string{"deleted-token", "deleted-account", "later-writer", "own-deletion"} {
+		c.commitWrite(client.CreateAccount{Name: name})
+	}
+	stolen := writeAsThief(client.IssueToken{Account: "deleted-token"}, client.IssueToken{Account: "deleted-account"},
+		client.UpdateAccount{Name: "later-writer", Scopes: &[]string{"root"}}, client.IssueToken{Account: "own-deletion"})
+	target := c.commitWrite(client.UpdateAccount{Name: "later-writer", Document: new([]byte("document"))}).CommitTime
+	writeAsJob(client.DeleteToken{TokenID: stolen.TokenID})
+	c.commitWrite(client.DeleteAccount{Name: "deleted-account"})
+	c.commitWrite(client.UpdateAccount{Name: "later-writer", Scopes: &[]string{"read"}})
+	writeAsThief(client.DeleteAccount{Name: "own-deletion"})
+	c.waitForArchive(time.Now())
+
+	for name, expectedVerb := range map[string]string{
+		"deleted-token": "come back", "deleted-account": "may come back", "later-writer": "may come back", "own-deletion": "",
+	} {
+		_, stderr := c.runner.runText(exitUsage, "restore", "run", "--prefix", name, "--to", formatTime(target), "--block", job, "--block", thief)
+		assert.Equal(t, expectedVerb == "", strings.Contains(stderr, "THAT STAY"), "account=%s", name)
+		assert.Equal(t, expectedVerb != "", strings.Contains(stderr, thief+" "+expectedVerb+"?"), "account=%s", name)
+	}
 }

@@ -144,7 +144,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 	output.printText(s.app.stderr)
 	// A script that names the job has made the decision already.
 	if isTerminal(s.app.stdin) {
-		if err := s.app.confirm(ctx, "Approve this restore%s?", output.ReinstatedWrites.formatClause()); err != nil {
+		if err := s.app.confirm(ctx, "Approve this restore%s?", output.formatReinstatementClause()); err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	if plan.GetStaleSince() != nil {
 		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
 	}
-	if err := s.app.confirm(ctx, "Restore %s%s?", newRestoreSpecificationOutput(specification), output.ReinstatedWrites.formatClause()); err != nil {
+	if err := s.app.confirm(ctx, "Restore %s%s?", newRestoreSpecificationOutput(specification), output.formatReinstatementClause()); err != nil {
 		return err
 	}
 	job, err := s.applyRestore(ctx, restore, plan)

@@ -176,7 +176,8 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 		return []string{principal, strconv.FormatUint(o.UndoneWrites[principal], 10)}
 	}))
 	o.ReinstatedWrites.printText(output)
-	o.EarlierWrites.printText(output, o.ReinstatedWrites.listPrincipals(), func(target timestamp) string { return "--to " + target.String() })
+	reinstatedPrincipals := append(o.ReinstatedWrites.listPrincipals(), o.listPossiblyReinstatedPrincipals()...)
+	o.EarlierWrites.printText(output, reinstatedPrincipals, func(target timestamp) string { return "--to " + target.String() })
 	if o.HistoryIncomplete {
 		_, _ = fmt.Fprintln(output, "\nThe vault lacks some entries after the target time, so it may undercount revocations and writes. Every revocation stays.")
 	}

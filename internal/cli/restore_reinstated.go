@@ -51,15 +51,41 @@ func (o *reinstatedWritesOutput) printText(output io.Writer) {
 		"To keep them undone: --to %s\n", o.UndoTime)
 }
 
-// formatClause returns the end of a confirmation's question.
-func (o *reinstatedWritesOutput) formatClause() string {
-	principals := o.listPrincipals()
-	if len(principals) == 0 {
-		return ""
-	} else if len(principals) > maxQuestionPrincipals {
-		principals = append(principals[:maxQuestionPrincipals], "and others")
+// listPossiblyReinstatedPrincipals returns the further principals with earlier writes whose access another one may have removed. The
+// vault follows single records, so it misses a token that becomes valid with its account, and a scope that another write passed on.
+func (o *restorePlanOutput) listPossiblyReinstatedPrincipals() []string {
+	if o.EarlierWrites == nil || o.RegrantedAccountCount == 0 {
+		return nil
 	}
-	return fmt.Sprintf(", although undone writes of %s come back", strings.Join(principals, ", "))
+	principals := convertAll(o.EarlierWrites.Series, func(series earlierSeriesOutput) string { return series.Principal })
+	slices.Sort(principals)
+	laterWriters, reinstated := slices.Collect(maps.Keys(o.UndoneWrites)), o.ReinstatedWrites.listPrincipals()
+	return slices.DeleteFunc(slices.Compact(principals), func(principal string) bool {
+		hasOtherWriter := slices.ContainsFunc(laterWriters, func(writer string) bool { return writer != principal })
+		return !hasOtherWriter || slices.Contains(reinstated, principal)
+	})
+}
+
+// formatReinstatementClause returns the end of a confirmation's question.
+func (o *restorePlanOutput) formatReinstatementClause() string {
+	var clauses []string
+	if principals := o.ReinstatedWrites.listPrincipals(); len(principals) > 0 {
+		clauses = append(clauses, fmt.Sprintf("undone writes of %s come back", formatQuestionPrincipals(principals)))
+	}
+	if principals := o.listPossiblyReinstatedPrincipals(); len(principals) > 0 {
+		clauses = append(clauses, fmt.Sprintf("earlier writes of %s may come back", formatQuestionPrincipals(principals)))
+	}
+	if len(clauses) == 0 {
+		return ""
+	}
+	return ", although " + strings.Join(clauses, ", and ")
+}
+
+func formatQuestionPrincipals(principals []string) string {
+	if len(principals) > maxQuestionPrincipals {
+		return strings.Join(principals[:maxQuestionPrincipals], ", ") + ", and others"
+	}
+	return strings.Join(principals, ", ")
 }
 
 // findTargetBeforeUndoneWrites returns the latest time, up to the suggestion's, whose restore brings back no write that another has undone.

@@ -56,7 +56,7 @@ func (p *planner) isWithdrawnWriteOfBlockedPrincipal(s step) bool {
 		return false
 	}
 	return slices.ContainsFunc(s.change.writers, func(writer history.Writer) bool {
-		return writer.Principal != "" && !slices.Contains(blocked, writer.Principal)
+		return writer.Principal != "" && writer.Principal != s.change.target.Principal
 	})
 }
 
