@@ -147,6 +147,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The vault copy lacks an interval that it has not yet backfilled.
+      - alert: TessalyVaultLastingGap
+        expr: tessaly_vault_gaps{permanent="false"} > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: No source has filled the vault copy's gap, so its objects may be lost in every copy.
       - alert: TessalyVaultPermanentGap
         expr: tessaly_vault_gaps{permanent="true"} > 0
         labels: {severity: critical}

@@ -283,6 +283,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessaly_vault_gaps{instance="a1",permanent="false"}', values: 1x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyVaultLastingGap"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyVaultLastingGap",alertstate="firing",instance="a1",permanent="false",severity="critical"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_vault_gaps{instance="a1",permanent="false"}', values: 0x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyVaultLastingGap"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
       - {series: 'tessaly_vault_gaps{instance="a1",permanent="true"}', values: 1x40}
     promql_expr_test:
       - expr: ALERTS{alertname="TessalyVaultPermanentGap"}
