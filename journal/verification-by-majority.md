@@ -46,7 +46,31 @@ Below, six voters are a1, a2, b1, b2, c1 and c2, in zones a, b and c.
 - **A verification starts again if the only source of its tail fails**, provided that the other voters suffice. Otherwise the machine with the longest log could report, die, and keep five intact voters waiting.
 - **`trust-disk` needs a majority of more than two voters.** Three of six intersect every quorum, so the old condition accepted them. Operators on both sides of an even partition could then each start an epoch.
 
+## Simulation
+
+Each removed rule has a sequence built to expose it, since a forgotten promise needs a restart while a leader without a majority keeps its term. Those sequences use an election timeout of 2 s.
+
+| Rule removed | Sequence | Seeds until detected | Checker |
+|---|---|---|---|
+| 1: a probe needs two of five | `duplicate-process` | 5 | revocation |
+| 2: the voter counts itself | `two-older-disks` | 1 | linearizability |
+| 3: acknowledgements | `forgotten-acknowledgement` | 2 | recovery |
+| 3: votes | `forgotten-vote` | 1 | recovery |
+| 5 | `restored-zone` | 1 | linearizability |
+| No demotion; demotion to four | `zone-and-machine`; `alternating-zones` | 1; 1 | availability |
+
+Rule 5 at nine voters had been only reasoning; its mutant failed there at the sixth seed. At five it first survived 12 seeds, because the sequence often restored the zone that had one voter left.
+Rule 4, which the model found redundant beside rule 2, and the two rules for confirmations have unit tests and no mutant.
+
+With all rules, 1,165 new seeds gave no wrong answer: 401 with six voters, 300 with nine, and 464 with the default mix. That is short of the planned 10,000, because a seed with nine voters takes about 8 s of CPU.
+Four did not pass, all for the harness. One cut a zone off while an erased disk was still a voter, which the zone's other voter had hidden from the precondition. Three seeds with nine voters ended after about 45 s of
+virtual time, two of them confirmed at the simulator's memory limit, so those runs are now shorter.
+
 ## What is lost
 
 Asking everyone tolerated any number of older disks as long as one copy of each write remained. Six voters now tolerate two older disks, and five or nine voters those of one zone.
 A machine that crashes together with a zone of six voters, before the demotion, still waits for a fifth voter.
+
+Five voters do not survive a power loss with a dead machine, and `tessaly verify` found that by accident: it cut the power just after a removed store had been added again, before the refill. c1 stayed dead,
+and b1 and b2 waited, because those three may have committed alone and zone b may have been restored. The wait is rule 5 at work. The wrong assumption was that a healthy cluster has all its voters, so
+`tessaly verify` and `cluster status --wait` now wait for them.

@@ -40,3 +40,19 @@ Three existing rules assumed that a learner is always part of a move:
 - A leader starts at most two groups' learners per step. That would have spread the demotion of 24 groups over 6 s, so a demotion does not count.
 - Learners were promoted together, so a demoted one would have blocked every drain for the length of an outage. The voters now change as soon as the caught-up stores are as many as the current ones.
 - An old replica was deleted only once the voters equaled the placement. It now suffices that no store outside the placement is a member.
+
+## Split votes
+
+The [ranked pre-vote](failover.md) assumed that only the best candidate can collect a majority. Of nine voters, those of lower rank are a majority for each of several. A candidate now ignores
+its grants for two ticks after it has heard a better one. These are failovers in 30 simulated runs per cell, after two machines lost power:
+
+| Voters | Needed a second term, before | After | Slowest, before | After |
+|---|---|---|---|---|
+| 6 | 2 of 29 | 2 of 26 | 239 ms | 214 ms |
+| 9 | 10 of 17 | 0 of 12 | 424 ms | 210 ms |
+
+## On real processes
+
+One run on a shared machine started nine stores and a vault with the previous release, upgraded them, and went to 2, 3 and 1 voters per zone, in 5, 7 and 2 s for six small shards. At 2 it lost two machines,
+and then a zone, a machine 10 s later, and another after that one's reboot. At 3 it lost a zone and a machine at once, and then another. With the client's default timeouts, none of about 44,000 checks and 11,000 writes
+failed or was answered wrongly.
