@@ -135,7 +135,7 @@ func TestVaultStatusAndPolicyCommands(t *testing.T) {
 	f.run(exitSuccess, "hold add second")
 	f.run(exitSuccess, "hold release first --yes")
 	f.run(exitSuccess, "clock confirm --yes")
-	f.run(exitFailure, "epoch open --shard 1 --yes")
+	f.run(exitUsage, "epoch open --shard 1 --yes")
 	shard := f.run(exitSuccess, "status")["shards"].([]any)[0].(map[string]any)
 	require.EqualValues(t, 30, shard["retention_days"])
 	require.Equal(t, []any{"second"}, shard["legal_holds"])
