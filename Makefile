@@ -13,10 +13,11 @@ build:
 
 # In-process clusters that are starved for a second lose their leaders. So no package runs beside ./tests: each of its nodes
 # is a session, and Linux divides the CPUs among sessions. The tag testhooks adds what no release binary may have.
-GO_TEST := $(GO) test -tags testhooks -timeout 2h
+# `make lint` runs vet.
+GO_TEST := $(GO) test -vet=off -tags testhooks -timeout 2h
 PACKAGES = $$($(GO) list -tags testhooks ./... | grep -v '/tests$$')
 
-# Runs the tests of every package, the simulations, and the short suite on clusters of real processes. The first line tests
+# Runs the tests of every package, and the short suite on clusters of real processes. The first line tests
 # that a build without testhooks refuses them.
 test:
 	$(GO) test -run TestReleaseBuild ./internal/vault/setup

@@ -213,9 +213,6 @@ var mutants = []mutant{
 // TestSimulationDetectsRemovedRules compiles the simulation with each mutant in a build overlay, and requires some seed
 // to fail. The shipped code needs no switch for this.
 func TestSimulationDetectsRemovedRules(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles each mutant; `make test-long` runs it")
-	}
 	// This fills the build cache. Each mutant would otherwise compile the patched runtime, and so every package, by itself.
 	buildSimulator(t)
 	// One of the first seeds detects most mutants, so the cores are divided among the mutants.

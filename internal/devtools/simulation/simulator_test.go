@@ -34,6 +34,9 @@ type simulator string
 // buildSimulator compiles seed_test.go with the sandbox's overlay. The paths of the patches are relative to internal/.
 func buildSimulator(t *testing.T, patches ...sandbox.Patch) simulator {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("compiles every package again with a patched runtime; `make test-long` runs it")
+	}
 	goRoot, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	directory := t.TempDir()
