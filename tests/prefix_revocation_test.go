@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,16 +117,20 @@ func TestRepeatOfAnInterruptedPrefixRevocationCoversTheTokensBetweenItsCalls(t *
 	require.NoError(t, c.KillNodes("gateway-a1"))
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(interrupted.Wait()))
 
-	between := c.issueTokenOnEach(names)
+	issueOnEach := func() []client.WriteResult {
+		return []client.WriteResult{c.commitWrite(client.IssueToken{Account: names[0]}), c.commitWrite(client.IssueToken{Account: names[1]})}
+	}
+	between := issueOnEach()
 	acknowledged, err := c.writeWithRequestID(revoker, request.RequestId, revocation)
 	require.NoError(t, err)
-	replacements := c.issueTokenOnEach(names)
+	replacements := issueOnEach()
 	replayed, err := c.writeWithRequestID(c.openGatewayClient("c1"), request.RequestId, revocation)
 	require.NoError(t, err)
 	assert.Equal(t, acknowledged, replayed)
+	c.assertRevokedThrough(t, acknowledged.CommitTime, slices.Concat(between, replacements))
 	for shard := range names {
-		assert.Equal(t, client.InvalidRevoked, c.checkUntilAnswered(revoker, between[shard]).Reason, "shard=%d", shard)
-		assert.True(t, c.checkUntilAnswered(revoker, replacements[shard]).Valid, "shard=%d", shard)
+		assert.Equal(t, client.InvalidRevoked, c.checkUntilAnswered(revoker, between[shard].Token).Reason, "shard=%d", shard)
+		assert.True(t, c.checkUntilAnswered(revoker, replacements[shard].Token).Valid, "shard=%d", shard)
 	}
 }
 

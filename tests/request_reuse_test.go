@@ -12,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
@@ -121,4 +122,35 @@ func TestRepeatWithAnotherTokenOfTheSameAccountTakesEffectOnce(t *testing.T) {
 		})
 		c.requireValid(secret)
 	}
+}
+
+// The gateway's last commit time is then older than registry.MaxKnownCommitAge.
+func TestWritesResumeAfterAForwardStepOrALongOutage(t *testing.T) {
+	const step = registry.MaxKnownCommitAge + time.Minute
+	c, stores := startCluster(t, devcluster.Options{ShardCount: 1, GatewaysPerZone: 1}), []string{"a1", "b1", "c1"}
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	writer, revocation := c.openGatewayClient("gateway-a1"), client.RevokeAccountTokens{Account: ledgerAccount}
+	first, err := c.writeWithRequestID(writer, "first", revocation)
+	require.NoError(t, err)
+	setClocks := func(offset time.Duration, namePrefix string) {
+		for _, name := range stores {
+			require.NoError(t, c.SetClockOffset(c.ctx, namePrefix+name, offset))
+		}
+	}
+	setClocks(step, "")
+	setClocks(step, "gateway-")
+	repeated, err := c.writeWithRequestID(writer, "first", revocation)
+	require.NoError(t, err)
+	require.Equal(t, first, repeated)
+
+	secret := c.commitWrite(client.IssueToken{Account: ledgerAccount, TTL: day}).Token
+	require.NoError(t, c.KillNodes(stores...))
+	setClocks(2*step, "gateway-")
+	for _, name := range stores {
+		require.NoError(t, c.SetStartClockOffset(name, 2*step))
+	}
+	c.startNodes(stores...)
+	_, err = c.writeWithRequestID(writer, "second", revocation)
+	require.NoError(t, err)
+	c.requireInvalid(secret, client.InvalidRevoked)
 }

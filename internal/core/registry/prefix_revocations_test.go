@@ -120,6 +120,7 @@ func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
 		"the shard has no revocation":          {"", "first", 1, stateRevoked},
 		"the other shard was slow":             {"first", "first", 1, stateActive},
 		"the shard lacks the second":           {"first", "first second", 1, stateRevoked},
+		"the shard lacks the first":            {"second", "first second", 1, stateRevoked},
 		"the first has overwritten the second": {"first", "second first", 1, stateRevoked},
 		"the shard has both":                   {"first second", "first second", 1, stateActive},
 		"the shard has both in another order":  {"second first", "first second", 1, stateActive},
