@@ -13,6 +13,7 @@ The state is as specified, but the plan listed those writes as ones that "stay",
 
 The plan already knows who wrote each row after the target time. Only for a row that a restore wrote does it read the history. For each field that the restore changed, it goes back to the last version with the restored value.
 The changes in between that precede the target time come back. Repeating a restore reports none. For a `--block` principal, the plan also reports access that it wrote last and that another principal removed, which needs no further read.
+That rule missed [four cases](independent-test-of-revocations-and-requests.md), so the plan now also says when earlier writes may come back.
 
 The timeline plans its own suggestion if a restore has run since, and moves it back until nothing comes back. That also undoes more legitimate writes, which the plan shows.
 
