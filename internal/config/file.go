@@ -26,8 +26,8 @@ type Document interface {
 	Validate() error
 }
 
-// Load decodes the file at path over the defaults that document holds, resolves relative paths
-// against the file's directory, and validates the result. An unknown key is an error.
+// Load decodes the file at path over the defaults that document holds, expands environment variables, resolves
+// relative paths against the file's directory, and validates the result. An unknown key is an error.
 func Load(path string, document Document) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -42,6 +42,9 @@ func Load(path string, document Document) error {
 		return describeDecodeError(path, data, err)
 	}
 	if err := refuseRepeatedKeys(table); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := expandVariables(reflect.ValueOf(document)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
