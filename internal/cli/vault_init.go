@@ -107,7 +107,7 @@ verified and a node rebuilt; without it, the history is lost. Keep it outside th
 			})
 		},
 	}
-	return newCommandGroup("key", "Rotate and export a node's keys", rotate, export)
+	return newCommandGroup("key", "Generate, rotate and export keyrings", newVaultKeyGenerateCommand(app), rotate, export)
 }
 
 // writeKeyring passes the keyring of the node in --config to write, and prints what that wrote.
