@@ -5,7 +5,7 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY := dist
 
 .PHONY: build test test-long test-long-packages test-long-processes test-race test-race-packages test-race-processes
-.PHONY: test-upgrade simulate integration lint typecheck generate verify warm-caches release
+.PHONY: test-upgrade simulate integration lint typecheck generate verify warm-caches release image
 
 # Builds bin/tessaly.
 build:
@@ -64,7 +64,8 @@ INTEGRATION_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*integra
 integration:
 	$(GO) test -tags integration -timeout 30m \
 		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p' $(INTEGRATION_FILES) | paste -sd '|' -))$$" \
-		$(sort $(dir $(INTEGRATION_FILES)))
+		$(filter-out ./tests/helm/,$(sort $(dir $(INTEGRATION_FILES))))
+	$(GO) test -tags integration -timeout 30m -count=1 ./tests/helm
 
 lint:
 	$(GO) vet -tags integration,fixture,simulation ./...
@@ -104,3 +105,9 @@ release:
 		rm -r "$(RELEASE_DIRECTORY)/$$name"; \
 	done
 	cd "$(RELEASE_DIRECTORY)" && shasum -a 256 tessaly-*.tar.gz > SHA256SUMS
+
+# Writes the container image, and prints its digest.
+IMAGE_TAG := tessaly:latest
+IMAGE_ARCHITECTURE := amd64
+image:
+	tools/image/build.sh "$(RELEASE_DIRECTORY)/image.tar" $(IMAGE_TAG) $(IMAGE_ARCHITECTURE)

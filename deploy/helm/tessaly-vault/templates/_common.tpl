@@ -1,0 +1,1 @@
+../../tessaly/templates/_common.tpl

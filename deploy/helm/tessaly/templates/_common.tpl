@@ -1,0 +1,270 @@
+{{/* Both charts use this file. A template with several arguments takes a dict, whose "root" is the chart's context. */}}
+
+{{- define "tessaly.validateValues" -}}
+{{- if not (and (kindIs "string" .Values.clusterID) (regexMatch "^[a-z0-9]([a-z0-9._-]{0,61}[a-z0-9])?$" .Values.clusterID)) }}
+  {{- fail (printf "clusterID=%s, expected a string of 1 to 63 characters of a-z, 0-9, '.', '_' and '-'" (toJson .Values.clusterID)) }}
+{{- end }}
+{{- if or (lt (len .Values.zones) 3) (ne (len .Values.zones) (len (uniq .Values.zones))) }}
+  {{- fail (printf "zones=%v, expected at least three zones, each once" .Values.zones) }}
+{{- end }}
+{{- range .Values.zones }}
+  {{- /* A StatefulSet with a name of over 52 characters is accepted, but cannot create pods. */}}
+  {{- if not (and (kindIs "string" .) (regexMatch "^[a-z0-9-]{2,43}$" (print $.Release.Name .))) }}
+    {{- fail (printf "release=%s zone=%s, expected strings of a-z, 0-9 and '-' with at most 43 characters together" $.Release.Name (toJson .)) }}
+  {{- end }}
+{{- end }}
+{{- if not (has (toString .Values.rollingZone) (append .Values.zones "")) }}
+  {{- fail (printf "rollingZone=%v, expected one of zones=%v" .Values.rollingZone .Values.zones) }}
+{{- end }}
+{{- end }}
+
+{{/* Arguments: root, component, and optionally zone. */}}
+{{- define "tessaly.renderLabels" -}}
+{{- $labels := dict "app.kubernetes.io/name" .root.Chart.Name "app.kubernetes.io/instance" .root.Release.Name }}
+{{- with .component }}{{ $_ := set $labels "app.kubernetes.io/component" . }}{{ end }}
+{{- with .zone }}{{ $_ := set $labels "tessaly/zone" . }}{{ end }}
+{{- toJson $labels }}
+{{- end }}
+
+{{/* Renders a map as TOML with dotted keys. toToml would turn the integers of a values file into floats. */}}
+{{- define "tessaly.renderSettings" -}}
+{{- range $key, $value := . }}
+{{- if kindIs "map" $value }}
+{{- range $innerKey, $innerValue := $value }}{{ include "tessaly.renderSettings" (dict (print $key "." $innerKey) $innerValue) }}{{ end }}
+{{- else }}
+{{ $key }} = {{ toJson $value }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{/* Kubernetes rolls workloads independently, so all zones but one must not roll. Arguments: root, zone. */}}
+{{- define "tessaly.renderUpdateStrategy" -}}
+updateStrategy:
+  type: {{ eq .zone (toString .root.Values.rollingZone) | ternary "RollingUpdate" "OnDelete" }}
+{{- end }}
+
+{{- define "tessaly.renderPodDefaults" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+{{- with .Values.imagePullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+securityContext:
+  runAsNonRoot: true
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{- define "tessaly.renderContainerDefaults" -}}
+image: {{ required "image is empty, expected the reference of the image from `make image`" .Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+terminationMessagePolicy: FallbackToLogsOnError
+{{- end }}
+
+{{/* Arguments: root, component, zone. */}}
+{{- define "tessaly.renderPlacement" -}}
+{{- $values := get .root.Values .component -}}
+nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" .zone) $values.nodeSelector | toJson }}
+{{- with $values.tolerations }}
+tolerations: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{/* The container of a node or a vault node. Arguments: root, component, zone, readinessPath. */}}
+{{- define "tessaly.renderServerDefaults" -}}
+{{ include "tessaly.renderContainerDefaults" .root }}
+resources: {{ toJson (get .root.Values .component).resources }}
+env:
+  - {name: TESSALY_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+  - {name: TESSALY_ZONE, value: {{ quote .zone }}}
+startupProbe:
+  httpGet: {scheme: HTTPS, port: 7401, path: /livez}
+  periodSeconds: 2
+  failureThreshold: 1800
+livenessProbe:
+  httpGet: {scheme: HTTPS, port: 7401, path: /livez}
+  timeoutSeconds: 5
+  failureThreshold: 6
+readinessProbe:
+  httpGet: {scheme: HTTPS, port: 7401, path: {{ .readinessPath }}}
+  periodSeconds: 1
+  failureThreshold: 2
+{{- end }}
+
+{{/* Argument: the values of a store or a vault node. */}}
+{{- define "tessaly.renderVolumeClaim" -}}
+volumeClaimTemplates:
+  - metadata: {name: data}
+    spec:
+      accessModes: [ReadWriteOnce]
+      resources: {requests: {storage: {{ quote .storage }}}}
+      {{- with .storageClassName }}
+      storageClassName: {{ quote . }}
+      {{- end }}
+{{- end }}
+
+{{/* One budget spans the zones, because budgets per zone would allow an eviction in each at once. Arguments: root, component. */}}
+{{- define "tessaly.renderDisruptionBudget" }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .root.Release.Name }}-{{ .component }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{ include "tessaly.renderLabels" . }}
+{{- end }}
+
+{{/* The DNS domain of the pods' names. */}}
+{{- define "tessaly.renderNodeDomain" -}}
+{{ .Release.Name }}-nodes.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
+{{- end }}
+
+{{- define "tessaly.renderNodeService" }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-nodes
+spec:
+  clusterIP: None
+  # A node becomes ready only after others have reached it.
+  publishNotReadyAddresses: true
+  selector: {{ include "tessaly.renderLabels" (dict "root" .) }}
+  ports:
+    - {name: https, port: 7401, targetPort: https}
+{{- end }}
+
+{{/* A source of a projected volume, which puts the Secret NAME-tls into the directory NAME. Argument: NAME. */}}
+{{- define "tessaly.renderCertificateSource" -}}
+- secret:
+    name: {{ . }}-tls
+    items:
+      - {key: tls.crt, path: {{ . }}/tls.crt}
+      - {key: tls.key, path: {{ . }}/tls.key}
+      - {key: ca.crt, path: {{ . }}/ca.crt}
+{{- end }}
+
+{{- define "tessaly.renderAuthority" }}
+{{- if and .Values.tls.certManager (not .Values.tls.issuerRef) }}
+---
+apiVersion: cert-manager.io/v1
+kind: Issuer
+metadata:
+  name: {{ .Release.Name }}-self-signed
+spec:
+  selfSigned: {}
+---
+apiVersion: cert-manager.io/v1
+kind: Certificate
+metadata:
+  name: {{ .Release.Name }}-ca
+spec:
+  secretName: {{ .Release.Name }}-ca
+  isCA: true
+  commonName: {{ .Chart.Name }} CA
+  duration: 87600h
+  # The key stays, so that certificates from before and after a renewal of the CA accept each other.
+  privateKey: {algorithm: ECDSA, size: 256, rotationPolicy: Never}
+  issuerRef: {name: {{ .Release.Name }}-self-signed}
+---
+apiVersion: cert-manager.io/v1
+kind: Issuer
+metadata:
+  name: {{ .Release.Name }}-ca
+spec:
+  ca: {secretName: {{ .Release.Name }}-ca}
+{{- end }}
+{{- end }}
+
+{{/* Arguments: root, name, role, optionally the URI's query, and dnsNames for a server. */}}
+{{- define "tessaly.renderCertificate" }}
+{{- if .root.Values.tls.certManager }}
+---
+apiVersion: cert-manager.io/v1
+kind: Certificate
+metadata:
+  name: {{ .name }}
+spec:
+  secretName: {{ .name }}-tls
+  commonName: {{ .name }}
+  uris: ["tessaly://{{ .root.Values.clusterID }}/{{ .role }}/{{ .name }}{{ with .query }}?{{ . }}{{ end }}"]
+  {{- with .dnsNames }}
+  dnsNames: {{ toJson . }}
+  {{- end }}
+  usages: [digital signature, client auth{{ if .dnsNames }}, server auth{{ end }}]
+  duration: {{ quote .root.Values.tls.duration }}
+  privateKey: {algorithm: ECDSA, size: 256, rotationPolicy: Always}
+  issuerRef: {{ .root.Values.tls.issuerRef | default (dict "name" (print .root.Release.Name "-ca")) | toJson }}
+{{- end }}
+{{- end }}
+
+{{/* The ConfigMap NAME with a client profile. Arguments: root, name, and servers, which maps pod names to zones. */}}
+{{- define "tessaly.renderProfile" }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .name }}
+data:
+  client.toml: |
+    {{- with .zone }}
+    zone = {{ quote . }}
+    {{- end }}
+    ca_file = "{{ .name }}/ca.crt"
+    certificate_file = "{{ .name }}/tls.crt"
+    key_file = "{{ .name }}/tls.key"
+    endpoints = [
+    {{- range $name, $zone := .servers }}
+      {address = "{{ $name }}.{{ include "tessaly.renderNodeDomain" $.root }}:7400", zone = "{{ $zone }}"},
+    {{- end }}
+    ]
+{{- end }}
+
+{{/* The volume with the profile and the certificate NAME. Argument: NAME. */}}
+{{- define "tessaly.renderProfileVolume" -}}
+- name: config
+  projected:
+    defaultMode: 0440
+    sources:
+      - configMap: {name: {{ . }}}
+      {{- include "tessaly.renderCertificateSource" . | nindent 6 }}
+{{- end }}
+
+{{/* An idle pod with an operator's profile, for `kubectl exec`. Arguments: root, role, profileVariable, servers. */}}
+{{- define "tessaly.renderAdminPod" }}
+{{- $name := print .root.Release.Name "-admin" }}
+{{- $labels := include "tessaly.renderLabels" (dict "root" .root "component" "admin") }}
+{{- include "tessaly.renderCertificate" (dict "root" .root "name" $name "role" .role) }}
+{{- include "tessaly.renderProfile" (dict "root" .root "name" $name "servers" .servers) }}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ $name }}
+spec:
+  selector:
+    matchLabels: {{ $labels }}
+  template:
+    metadata:
+      labels: {{ $labels }}
+    spec:
+      {{- include "tessaly.renderPodDefaults" .root | nindent 6 }}
+      containers:
+        - name: admin
+          {{- include "tessaly.renderContainerDefaults" .root | nindent 10 }}
+          command: [/bin/pause]
+          env:
+            - {name: {{ .profileVariable }}, value: /etc/tessaly/client.toml}
+          resources:
+            requests: {cpu: 10m, memory: 64Mi}
+          volumeMounts:
+            - {name: config, mountPath: /etc/tessaly, readOnly: true}
+      volumes:
+        {{- include "tessaly.renderProfileVolume" $name | nindent 8 }}
+{{- end }}

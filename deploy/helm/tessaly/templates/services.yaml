@@ -1,0 +1,12 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  annotations: {{ toJson .Values.gateway.service.annotations }}
+spec:
+  type: {{ .Values.gateway.service.type }}
+  selector: {{ include "tessaly.renderLabels" (dict "root" . "component" "gateway") }}
+  ports:
+    - {name: grpc, port: 7400}
+    - {name: https, port: 7401}
+{{- include "tessaly.renderNodeService" . }}
