@@ -80,3 +80,11 @@ Reclaiming up to twice the minimum would compact the whole database continuously
 ## HTTP/2 output on saturated CPUs
 
 In the tests of HTTP/2 output, the server's write could start after it had read the pings, and a header timeout of zero closed the connection. They now wait for the blocked write.
+
+## A plan at a time that only some copies call unverified
+
+`TestReleasedDataOpensWhole` failed once on busy CPUs: a plan succeeded in the middle of the first copy's unverified interval. The kept cluster showed why.
+Copy c had taken its new image of every shard before the first commit after the restart, so its intervals ended before the downtime of 33 hours. Copies a and b had taken
+shard 2's image one commit later. The plan fell over to copy c, which was right to serve it. The test now uses the part of the interval that every copy reports.
+
+`TestProbesAndMetrics` read the vault's `/readyz` before the start had finished, which became possible when the vault began to answer probes during its start. It now reads it after the first status.

@@ -149,7 +149,7 @@ func TestJSONAPI(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	operator := c.openProtocolCaller("a1", c.getOperatorFiles())
 	admin := c.openTokenCaller("b1", "Bearer "+c.createAccountWithToken("services/admin",
-		"tessaly:check", "tessaly:read:payments/", "tessaly:revoke:payments/", "tessaly:write:payments/").Token)
+		"tessaly:check", "tessaly:read:payments/", "tessaly:revoke:payments/", "tessaly:write:payments/", "tessaly:grant:a").Token)
 	// The name ends like a custom method.
 	const name = "payments/prod/a+b:revoke"
 	const accountPath = "/v1/accounts/" + name

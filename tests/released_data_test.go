@@ -232,7 +232,13 @@ func (c *modelCluster) requireUnverifiedHistory(isExpected bool) {
 		output, err := c.vaultRunner.buildCommand("restore", "plan", "--prefix", releasedPrefix, "--to", formatTime(target)).CombinedOutput()
 		return string(output), err
 	}
-	for _, interval := range statuses[0].UnverifiedIntervals {
+	for index, interval := range statuses[0].UnverifiedIntervals {
+		// Each copy takes its image at a position of its own, and a plan uses any copy that has a checked one.
+		for _, status := range statuses {
+			if end := status.UnverifiedIntervals[index].End; end.Before(interval.End) {
+				interval.End = end
+			}
+		}
 		output, err := planRestore(interval.Start.Add(interval.End.Sub(interval.Start) / 2))
 		require.Error(c.t, err, output)
 		require.Contains(c.t, output, "--allow-unchecked-image")

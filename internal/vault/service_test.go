@@ -150,8 +150,9 @@ func TestProbesAndMetrics(t *testing.T) {
 		require.Contains(t, body, expectedText)
 	}
 	requirePage("/livez", http.StatusOK, "ok")
-	requirePage("/readyz", http.StatusServiceUnavailable, "waiting")
 	require.Equal(t, []gap{{0, feedBehind, 1, 0, false}}, listGaps(h.waitUntilAlarm("a1", vaultv1.AlarmType_ALARM_TYPE_INGEST_FAILING)))
+	// Until the node serves its status, /readyz names a step of the start instead.
+	requirePage("/readyz", http.StatusServiceUnavailable, "waiting")
 
 	h.cluster.SetCut(nil)
 	h.write(7)
