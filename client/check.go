@@ -65,8 +65,8 @@ type CheckHandlerFunc func(result CheckResult, err error)
 func (f CheckHandlerFunc) HandleCheck(result CheckResult, err error) { f(result, err) }
 
 // Check reports whether a token is valid at some instant during the call. An error means that there
-// is no answer: no gateway gave one before the end of ctx or of Options.CheckTimeout, or the caller
-// is not authorized to check.
+// is no answer: no gateway gave one before the end of ctx or of Options.CheckTimeout, a shard that the
+// check needs is down, or the caller is not authorized to check.
 func (c *Client) Check(ctx context.Context, token string) (CheckResult, error) {
 	return c.CheckRequired(ctx, token, Requirement{})
 }
@@ -126,6 +126,9 @@ type pendingCheck struct {
 	rejectingGateways uint64
 	// resendCount is the number of earlier attempts.
 	resendCount uint8
+	// outageReportCount is the number of refusals that named a shard as down, and outageIndex the last one's index in Client.outages.
+	outageReportCount uint8
+	outageIndex       uint16
 	// isSuperseded marks a copy that may still deliver an answer, while a newer copy is responsible
 	// for retries and for reporting failure.
 	isSuperseded bool

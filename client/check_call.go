@@ -179,11 +179,14 @@ func (s *checkStream) deliverAnswers(checks []pendingCheck, answers []*tessalyv1
 		switch {
 		case check.handler == nil:
 		case !isDefinite(answers[index]):
-			s.handleUnavailable(check, now)
+			s.handleUnavailable(check, answers[index], now)
 			check.handler = nil
 		case check.isProbe:
 		case check.claim():
 			completedCount, latestDeadline = completedCount+1, max(latestDeadline, check.deadline)
+			if check.outageReportCount > 0 {
+				s.client.outages[check.outageIndex].clearConfirmation()
+			}
 		default:
 			check.handler = nil
 		}

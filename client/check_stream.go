@@ -213,7 +213,11 @@ func (s *checkStream) takeAnsweredChecks(checkIDs []uint64, now time.Duration, c
 // errNotFresh is the failure of a check that a gateway answered as unavailable.
 var errNotFresh = newError(ReasonUnavailable, "the gateway cannot prove that its state is current")
 
-func (s *checkStream) handleUnavailable(check *pendingCheck, now time.Duration) {
+func (s *checkStream) handleUnavailable(check *pendingCheck, answer *tessalyv1.CheckResponse, now time.Duration) {
+	if answer.DownShard != nil {
+		s.handleDownShard(check, answer.GetDownShard(), now)
+		return
+	}
 	s.lastError.Store(errNotFresh)
 	if !s.client.hasFailover() {
 		s.client.failCheck(check, newError(ReasonUnavailable, "gateway=%s: %s", s.gateway.endpoint.Address, errNotFresh.Message))

@@ -48,6 +48,7 @@ type Client struct {
 	backlog               backlog.Limiter
 	retries               retryQueue
 	hedgeBudget           hedgeBudget
+	outages               shardOutages
 	// isHedgeDelayAdaptive is set if options.HedgeDelay is the default, and so only an upper bound.
 	isHedgeDelayAdaptive bool
 	// Each outcome has its own records, so that they displace none of another outcome.

@@ -39,6 +39,7 @@ const (
 	modeSilent
 	modeDrain // Ends each stream without answering.
 	modeUnauthenticated
+	modeShardDown // Answers only the token "valid". It names shard 1 as down for "valid-1", and otherwise shard 0.
 )
 
 // mockGateway calls a token valid if it starts with "valid", and returns the token as the account and
@@ -195,6 +196,10 @@ func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 			switch token := request.Tokens[index]; {
 			case mode == modeUnavailable:
 				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
+			case mode == modeShardDown && token == "valid-1":
+				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: new(uint32(1))}
+			case mode == modeShardDown && token != "valid", token == downToken:
+				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: new(uint32(0))}
 			case strings.HasPrefix(token, "valid"):
 				results[index] = tessalyv1.CheckResponse{
 					Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: token, AccountUid: 7,

@@ -149,6 +149,9 @@ func (c *check) Answer(uint64) { c.onResult(c) }
 // Refuse implements freshness.Query.
 func (c *check) Refuse() {
 	c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+	if c.shard.outage.isDown.Load() {
+		c.response.DownShard = &c.shard.number
+	}
 	c.onResult(c)
 }
 

@@ -138,6 +138,8 @@ type checkBatch struct {
 	request   *tessalyv1.CheckStreamRequest
 	arrival   freshness.Instant
 	slotCount int64
+	// callerDownShard is the DownShard of the check of the caller's admin token.
+	callerDownShard *uint32
 }
 
 // batchBuffers is the memory that batches reuse. It is pooled, so that an idle stream holds none.
@@ -274,7 +276,9 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 		s.call.Post(func() {
 			defer charged.addReferences(-1)
 			access, err := s.caller.authorizeToken(finished)
-			if err := s.startChecks(waiting, access, err); err != nil {
+			resumed := waiting
+			resumed.callerDownShard = finished.response.DownShard
+			if err := s.startChecks(resumed, access, err); err != nil {
 				s.end(err)
 			}
 		})
@@ -305,7 +309,7 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
 		requirement := getRequirement(request, position)
 		if accessErr != nil {
-			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
+			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: batch.callerDownShard}
 		} else if !buffers.prefetcher.tryNow(&buffers.check, position, tokenString, response) {
 			if needsCharge {
 				var err error

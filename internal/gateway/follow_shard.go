@@ -30,6 +30,7 @@ type shard struct {
 	leader  atomic.Pointer[leadership]
 	backlog *shardBacklog
 	prober  *prober
+	outage  outageDetector
 	// waitingSlots has the queries of submit.
 	waitingSlots   *budget.Slots
 	digestSearcher digestSearcher

@@ -221,13 +221,19 @@ func (g *Gateway) tick() {
 	g.pauses.recordTick(g.stampWrite(0))
 	g.releaseRevokedLists()
 
+	_, previousCounts := g.readiness.GetState()
+	reachesMedian := g.readiness.ReachesMedian(now.Monotonic)
 	counts := readiness.ShardCounts{Total: uint32(len(g.getShards()))}
 	for _, ticked := range g.getShards() {
+		isLeaderless := false
 		if ticked.tick(now) {
 			counts.Served++
 		} else if leader := ticked.leader.Load(); leader != nil && leader.session.isResponsive() {
 			counts.Loading++
+		} else {
+			isLeaderless = true
 		}
+		ticked.outage.update(now.Monotonic, isLeaderless && previousCounts.Served > 0, reachesMedian)
 		ticked.backlog.tick(now.Monotonic)
 	}
 	g.readiness.RecordCounts(now.Monotonic, counts)

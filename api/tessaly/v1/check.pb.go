@@ -238,8 +238,11 @@ type CheckResponse struct {
 	// True if the check required a scope or an audience, and the result is valid. A caller that requires either
 	// tests this field instead of the result, because a gateway of the first release ignores the requirement.
 	RequirementMet bool `protobuf:"varint,8,opt,name=requirement_met,json=requirementMet,proto3" json:"requirement_met,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only in an unavailable result of CheckStream: the shard of the token, or of the caller's admin token, if it has
+	// been down for seconds while the gateway serves as many shards as most gateways. A retry is unlikely to succeed.
+	DownShard     *uint32 `protobuf:"varint,9,opt,name=down_shard,json=downShard,proto3,oneof" json:"down_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckResponse) Reset() {
@@ -326,6 +329,13 @@ func (x *CheckResponse) GetRequirementMet() bool {
 		return x.RequirementMet
 	}
 	return false
+}
+
+func (x *CheckResponse) GetDownShard() uint32 {
+	if x != nil && x.DownShard != nil {
+		return *x.DownShard
+	}
+	return 0
 }
 
 type CheckStreamRequest struct {
@@ -472,7 +482,7 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
 	"\x14send_time_unix_nanos\x18\x02 \x01(\x03R\x11sendTimeUnixNanos\x12\x14\n" +
 	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
-	"\baudience\x18\x04 \x01(\tR\baudience\"\xd5\x02\n" +
+	"\baudience\x18\x04 \x01(\tR\baudience\"\x88\x03\n" +
 	"\rCheckResponse\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.tessaly.v1.CheckResultR\x06result\x12@\n" +
 	"\x0einvalid_reason\x18\x02 \x01(\x0e2\x19.tessaly.v1.InvalidReasonR\rinvalidReason\x12\x18\n" +
@@ -482,7 +492,10 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x06 \x03(\tR\taudiences\x127\n" +
 	"\x18expire_time_unix_seconds\x18\a \x01(\x03R\x15expireTimeUnixSeconds\x12'\n" +
-	"\x0frequirement_met\x18\b \x01(\bR\x0erequirementMet\"\xb9\x01\n" +
+	"\x0frequirement_met\x18\b \x01(\bR\x0erequirementMet\x12\"\n" +
+	"\n" +
+	"down_shard\x18\t \x01(\rH\x00R\tdownShard\x88\x01\x01B\r\n" +
+	"\v_down_shard\"\xb9\x01\n" +
 	"\x12CheckStreamRequest\x12$\n" +
 	"\x0efirst_check_id\x18\x01 \x01(\x04R\ffirstCheckId\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12/\n" +
@@ -554,6 +567,7 @@ func file_api_tessaly_v1_check_proto_init() {
 	if File_api_tessaly_v1_check_proto != nil {
 		return
 	}
+	file_api_tessaly_v1_check_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -109,6 +109,11 @@ func (m *CheckResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DownShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DownShard))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RequirementMet {
 		i--
 		if m.RequirementMet {
@@ -364,6 +369,9 @@ func (m *CheckResponse) SizeVT() (n int) {
 	}
 	if m.RequirementMet {
 		n += 2
+	}
+	if m.DownShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DownShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -804,6 +812,26 @@ func (m *CheckResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequirementMet = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DownShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1574,6 +1602,26 @@ func (m *CheckResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequirementMet = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DownShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,12 +98,23 @@ func (t *Tracker) RecordCounts(now time.Duration, counts ShardCounts) {
 		t.isReady, t.confirmTime = counts.Served > 0, now
 		return
 	}
-	medians := t.medianByStore.listSorted(now)
 	// Gateways that start together all lack the same shards, and must still finish loading.
-	isSufficient := (len(medians) == 0 || counts.Served >= slices.Max(medians)) && (t.isReady || counts.Loading == 0)
+	isSufficient := t.reachesMedianLocked(now) && (t.isReady || counts.Loading == 0)
 	if isSufficient == t.isReady || now-t.confirmTime >= comparisonDelay {
 		t.isReady, t.confirmTime = isSufficient, now
 	}
+}
+
+// ReachesMedian reports whether the gateway serves some shards, and no fewer than the median gateway, without comparisonDelay.
+func (t *Tracker) ReachesMedian(now time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.reachesMedianLocked(now)
+}
+
+func (t *Tracker) reachesMedianLocked(now time.Duration) bool {
+	medians := t.medianByStore.listSorted(now)
+	return t.counts.Served > 0 && (len(medians) == 0 || t.counts.Served >= slices.Max(medians))
 }
 
 // GetState returns the result of the last RecordCounts, and its argument.
