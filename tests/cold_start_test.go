@@ -2,9 +2,11 @@ package tests
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
@@ -28,7 +30,7 @@ func TestStoresThatBootFromBackupsAcceptNoRevokedToken(t *testing.T) {
 			c.watchNeverValid(subject.Token)
 			c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 
-			// The marks now vouch for the disks, and the stores forget the vault's evidence.
+			// The marks now vouch for the disks.
 			require.NoError(t, c.KillNodes(c.listGateways()...))
 			c.startNodes(c.listGateways()...)
 			c.waitUntilListening(c.listGateways()...)
@@ -36,4 +38,24 @@ func TestStoresThatBootFromBackupsAcceptNoRevokedToken(t *testing.T) {
 			c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 		})
 	}
+}
+
+// Without the vault, the hold of a restart ends after its timeout, so only the stored evidence stops the shard.
+func TestReportedForkOutlastsARestartWithoutTheVault(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	restoreDisks := c.backUpDisks()
+	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
+	restoreDisks()
+	c.requireRefusedEpoch()
+
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), c.listGateways()...)...))
+	c.startNodes(c.listGateways()...)
+	c.waitUntilVerified(c.listGateways()...)
+	require.False(t, c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 8*time.Second))
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.recoverFromFork()
+	c.requireInvalid(subject.Token, reasonRevoked)
 }

@@ -442,7 +442,7 @@ type Contradiction struct {
 	Witness string `protobuf:"bytes,3,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The missing writes begin at or before this time, in Unix nanoseconds.
 	CommitTime int64 `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	// The witness may withdraw the evidence. It stops only checks, and is neither stored nor passed on by a third node.
+	// The witness may withdraw the evidence. It stops only checks, and a third node neither stores it nor passes it on.
 	Provisional   bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
 )
@@ -34,10 +36,11 @@ func (e *vaultEvidence) recordReport(cache *topology.Cache, witness string, requ
 		e.byWitness = map[string][]*nodepb.Contradiction{}
 	}
 	reported := slices.Clone(request.GetContradictions())
-	for _, earlier := range e.byWitness[witness] {
+	for _, earlier := range cache.ListReportableContradictions() {
 		hasShard := func(listed *nodepb.Contradiction) bool { return listed.GetShard() == earlier.GetShard() }
-		if slices.Contains(request.GetUncomparedShards(), earlier.GetShard()) && !slices.ContainsFunc(reported, hasShard) {
-			reported = append(reported, earlier)
+		isUncompared := earlier.GetWitness() == witness && slices.Contains(request.GetUncomparedShards(), earlier.GetShard())
+		if isUncompared && !slices.ContainsFunc(reported, hasShard) {
+			reported = append(reported, proto.CloneOf(earlier))
 		}
 	}
 	for _, listed := range reported {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,14 +26,25 @@ func TestVaultEvidenceLastsUntilItIsWithdrawn(t *testing.T) {
 		"an epoch in the future":         {evidence: &nodepb.Contradiction{CommitTime: now + 1}, witness: "b"},
 		"evidence against another epoch": {evidence: &nodepb.Contradiction{Epoch: 7, CommitTime: 50}, witness: "b"},
 	} {
-		var evidence vaultEvidence
-		cache := topology.NewCache()
-		require.NoError(t, cache.Update(&nodepb.Topology{Version: 1, ShardCount: 1}))
 		if test.evidence == nil {
 			test.evidence = &nodepb.Contradiction{CommitTime: 50, Provisional: true}
 		}
-		require.NoError(t, evidence.recordReport(cache, "a", &report{Contradictions: []*nodepb.Contradiction{test.evidence}}, now))
-		require.NoError(t, evidence.recordReport(cache, test.witness, test.next, now))
-		require.Equal(t, test.expected, cache.IsContradicted(0), name)
+		for _, hasRestarts := range []bool{false, true} {
+			evidence, path := new(vaultEvidence), filepath.Join(t.TempDir(), "topology")
+			cache, err := topology.OpenCache(path)
+			require.NoError(t, err)
+			require.NoError(t, cache.Update(&nodepb.Topology{Version: 1, ShardCount: 1}))
+			recordReport := func(witness string, request *report) {
+				require.NoError(t, evidence.recordReport(cache, witness, request, now))
+				if hasRestarts {
+					evidence = new(vaultEvidence)
+					cache, err = topology.OpenCache(path)
+					require.NoError(t, err)
+				}
+			}
+			recordReport("a", &report{Contradictions: []*nodepb.Contradiction{test.evidence}})
+			recordReport(test.witness, test.next)
+			require.Equal(t, test.expected, cache.IsContradicted(0), "%s: has_restarts=%t", name, hasRestarts)
+		}
 	}
 }

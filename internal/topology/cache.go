@@ -67,7 +67,13 @@ func OpenCache(path string) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache.updateContradictions("", stored.GetContradictions())
+	byWitness := map[string][]*nodepb.Contradiction{}
+	for _, listed := range stored.GetContradictions() {
+		byWitness[listed.Witness] = append(byWitness[listed.Witness], listed)
+	}
+	for witness, listed := range byWitness {
+		cache.updateContradictions(witness, listed)
+	}
 	return cache, nil
 }
 

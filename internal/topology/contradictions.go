@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ const contradictionsFileSuffix = "-contradictions"
 type contradictionTable struct {
 	// fileMutex is locked before mutex, and serializes the writes of the file.
 	fileMutex sync.Mutex
-	// isFileOutdated is set while the file lacks an element of final.
+	// isFileOutdated is set while the file differs from ListReportableContradictions.
 	isFileOutdated atomic.Bool
 
 	mutex sync.Mutex
@@ -30,10 +31,11 @@ type contradictionTable struct {
 }
 
 // RecordContradictions takes all the evidence that the node source has. Provisional evidence replaces that source's
-// earlier one; any other is stored and lasts until the shard has a new epoch. It takes effect even if the write fails.
+// earlier one, and is stored if source is its witness. Any other is stored and lasts until the shard has a new epoch.
+// It takes effect even if the write fails.
 func (c *Cache) RecordContradictions(source string, reported []*nodepb.Contradiction) error {
 	table := &c.contradictions
-	if len(reported) == 0 && table.published.Load() == nil {
+	if len(reported) == 0 && table.published.Load() == nil && !table.isFileOutdated.Load() {
 		return nil
 	}
 	c.updateContradictions(source, reported)
@@ -43,7 +45,7 @@ func (c *Cache) RecordContradictions(source string, reported []*nodepb.Contradic
 	}
 	defer table.fileMutex.Unlock()
 	table.isFileOutdated.Store(false)
-	err := writeFile(c.path+contradictionsFileSuffix, &nodepb.ContradictionList{Contradictions: c.ListFinalContradictions()})
+	err := writeFile(c.path+contradictionsFileSuffix, &nodepb.ContradictionList{Contradictions: c.ListReportableContradictions()})
 	if err != nil {
 		table.isFileOutdated.Store(true)
 	}
@@ -57,6 +59,7 @@ func (c *Cache) updateContradictions(source string, reported []*nodepb.Contradic
 	if table.provisional == nil {
 		table.provisional = map[string][]*nodepb.Contradiction{}
 	}
+	previous := table.listWitnessed(source)
 	delete(table.provisional, source)
 	table.final = slices.DeleteFunc(table.final, func(known *nodepb.Contradiction) bool { return !c.isCurrent(known) })
 	for _, added := range reported {
@@ -72,6 +75,11 @@ func (c *Cache) updateContradictions(source string, reported []*nodepb.Contradic
 			table.final = append(table.final, added)
 			defer table.isFileOutdated.Store(true)
 		}
+	}
+	isSameStop := func(left, right *nodepb.Contradiction) bool { return left.Shard == right.Shard && left.Epoch == right.Epoch }
+	slices.SortFunc(table.provisional[source], func(left, right *nodepb.Contradiction) int { return cmp.Compare(left.Shard, right.Shard) })
+	if !slices.EqualFunc(previous, table.listWitnessed(source), isSameStop) {
+		defer table.isFileOutdated.Store(true)
 	}
 	var published *nodepb.ContradictionList
 	all := slices.Clone(table.final)
@@ -112,12 +120,18 @@ func (c *Cache) ListReportableContradictions() []*nodepb.Contradiction {
 	table, listed := &c.contradictions, c.ListFinalContradictions()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	for source, reported := range table.provisional {
-		if reported[0].Witness == source {
-			listed = append(listed, reported...)
-		}
+	for source := range table.provisional {
+		listed = append(listed, table.listWitnessed(source)...)
 	}
 	return listed
+}
+
+// listWitnessed returns the provisional evidence from source, unless source has only passed it on. It requires t.mutex.
+func (t *contradictionTable) listWitnessed(source string) []*nodepb.Contradiction {
+	if reported := t.provisional[source]; len(reported) > 0 && reported[0].Witness == source {
+		return reported
+	}
+	return nil
 }
 
 func isFinal(contradiction *nodepb.Contradiction) bool { return !contradiction.Provisional }
