@@ -41,3 +41,9 @@ The list names the short tests, because a list of long ones would let every new 
 
 - The race run of `tests` keeps four cores for each cluster, and should now be the longest step. Even the light tests above used 2.3 cores on average, so more clusters would saturate the CPUs.
 - Weighted slots, a longest-first order, parallel tests in `internal/node` and one build for all mutants were not tried.
+
+## The first run on 32 cores
+
+Other work kept the load average between 90 and 220, and four tests failed, so the run ended before the last two steps. Installing, compiling and linting took 83 s.
+The three concurrent sequences took 652 s (`test` and `test-race-packages`), 404 s (`test-long-packages`) and 485 s (`test-long-processes`). A separate race run of `tests`,
+also beside other work, took over 17 minutes. So the target of 15 minutes for the whole is missed, and that run is the step to shorten.
