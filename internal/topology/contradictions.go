@@ -76,7 +76,9 @@ func (c *Cache) updateContradictions(source string, reported []*nodepb.Contradic
 			defer table.isFileOutdated.Store(true)
 		}
 	}
-	isSameStop := func(left, right *nodepb.Contradiction) bool { return left.Shard == right.Shard && left.Epoch == right.Epoch }
+	isSameStop := func(left, right *nodepb.Contradiction) bool {
+		return left.Shard == right.Shard && left.Epoch == right.Epoch
+	}
 	slices.SortFunc(table.provisional[source], func(left, right *nodepb.Contradiction) int { return cmp.Compare(left.Shard, right.Shard) })
 	if !slices.EqualFunc(previous, table.listWitnessed(source), isSameStop) {
 		defer table.isFileOutdated.Store(true)
