@@ -88,3 +88,14 @@ Copy c had taken its new image of every shard before the first commit after the 
 shard 2's image one commit later. The plan fell over to copy c, which was right to serve it. The test now uses the part of the interval that every copy reports.
 
 `TestProbesAndMetrics` read the vault's `/readyz` before the start had finished, which became possible when the vault began to answer probes during its start. It now reads it after the first status.
+
+## A superseded process erased its own evidence
+
+`TestRestartedDuplicateDoesNotSupersedeTheProcessAtTheAddress` failed once in CI. With 40 race-enabled copies on 16 cores it failed 3 of 480 runs, and as many at e4225d2.
+
+The first guess was that a peer's call to the store's address failed at once, during a reconnection. Making it wait for the connection changed nothing: 5 of 946 runs
+failed, against 6 of 991. That change was dropped, although such a failed call did occur twice.
+
+The cause was in the product. A superseded process records that its disk is an older copy, and stops. Until it had stopped, its verifier still saw only verified replicas, and
+cleared that record. The next process then did not tell its peers that it had been superseded, so they let it stop the rightful one. The record is now cleared
+only in the incarnation that the disk names. After that, 2 of 2026 runs failed. `TestSupersededProcessKeepsTheEvidenceAgainstItsDisk` forces the order.

@@ -163,11 +163,12 @@ func (i *incarnations) record(byStoreID map[uint64]uint64) {
 	}
 }
 
-// recordOlderCopy keeps the evidence against the disk for the next process, or discards it.
+// recordOlderCopy keeps the evidence against the disk for the next process, or discards it. A process that has been
+// superseded while its replicas ran discards nothing, because those were verified in its earlier incarnation.
 func (i *incarnations) recordOlderCopy(isOlderCopy bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.stored.OlderCopy != isOlderCopy {
+	if i.stored.OlderCopy != isOlderCopy && i.stored.Incarnations[i.storeID] == i.own {
 		i.stored.OlderCopy = isOlderCopy
 		i.storeLocked()
 	}

@@ -159,3 +159,16 @@ func TestEvidenceOfAnOlderDiskSurvivesReboots(t *testing.T) {
 		require.NoError(t, c.stores[2].host.log.WaitDurable())
 	}
 }
+
+func TestSupersededProcessKeepsTheEvidenceAgainstItsDisk(t *testing.T) {
+	t.Parallel()
+	tested := startGroup(t, 3, nil).stores[2].host.incarnations
+	require.True(t, tested.use(tested.getOwn()))
+	_, isFatal := tested.supersede(tested.getOwn() + 1)
+	require.True(t, isFatal)
+	// The verifier does this until the host has stopped, because all replicas were verified in the earlier incarnation.
+	tested.recordOlderCopy(false)
+	tested.mutex.Lock()
+	defer tested.mutex.Unlock()
+	require.True(t, tested.stored.OlderCopy)
+}
