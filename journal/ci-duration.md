@@ -47,3 +47,5 @@ The list names the short tests, because a list of long ones would let every new 
 Other work kept the load average between 90 and 220, and four tests failed, so the run ended before the last two steps. Installing, compiling and linting took 83 s.
 The three concurrent sequences took 652 s (`test` and `test-race-packages`), 404 s (`test-long-packages`) and 485 s (`test-long-processes`). A separate race run of `tests`,
 also beside other work, took over 17 minutes. So the target of 15 minutes for the whole is missed, and that run is the step to shorten.
+
+With the machine otherwise idle, those three sequences took 412, 260 and 436 s, after 65 s of preparation.

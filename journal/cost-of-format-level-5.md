@@ -25,3 +25,6 @@ tessaly bench check --dataset varied --tokens 1000000 --duration 12s --restore-b
 
 Apart from the first run, in which the host was busy, the standard load is unchanged. The longest write of 215 ms occurred once and was not investigated.
 The figures during a restore vary too much to rank the versions.
+
+A second comparison, of 0188dd4, repeated the first two commands. Check p99 was 6.0, 6.6 and 6.1 ms, against 6.6, 115 on a stalled host, and 6.1. With a zone killed, the
+longest write was 109, 209 and 110 ms, against 132, 127 and 132. So a write of about 210 ms occurred in 2 of 6 runs, and in none of e4225d2's 6. Its cause is unknown.
