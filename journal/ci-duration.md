@@ -49,3 +49,4 @@ The three concurrent sequences took 652 s (`test` and `test-race-packages`), 404
 also beside other work, took over 17 minutes. So the target of 15 minutes for the whole is missed, and that run is the step to shorten.
 
 With the machine otherwise idle, those three sequences took 412, 260 and 436 s, after 65 s of preparation.
+A whole passing run took 1,493 s, of which the integration tests took 207 and the race run of `tests` 813.

@@ -99,3 +99,5 @@ failed, against 6 of 991. That change was dropped, although such a failed call d
 The cause was in the product. A superseded process records that its disk is an older copy, and stops. Until it had stopped, its verifier still saw only verified replicas, and
 cleared that record. The next process then did not tell its peers that it had been superseded, so they let it stop the rightful one. The record is now cleared
 only in the incarnation that the disk names. After that, 2 of 2026 runs failed. `TestSupersededProcessKeepsTheEvidenceAgainstItsDisk` forces the order.
+
+In both remaining failures the rightful process was stopped too. The failed call is the likely cause, so waiting for the connection is the next thing to try with this fix in place.
