@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -25,7 +26,10 @@ func (h *Host) requireNoDuplicate(ctx context.Context, header *nodepb.RaftHeader
 	defer cancel()
 	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
 	request.Header.WasSuperseded = false // The called process must not call back.
-	if response, err := client.InspectReplicas(probeContext, request); err == nil && response.KnownIncarnations[storeID] < header.Incarnation {
+	// A connection in backoff would fail the call at once, although a process may have started at the address since.
+	h.reconnectPeer(storeID)
+	response, err := client.InspectReplicas(probeContext, request, grpc.WaitForReady(true))
+	if err == nil && response.KnownIncarnations[storeID] < header.Incarnation {
 		return status.Errorf(codes.AlreadyExists, "another process of store_id=%016x answers at its address: stop one of the two processes", storeID)
 	}
 	return ctx.Err()
