@@ -30,6 +30,7 @@ const (
 	InvalidOutsideCallerPrefix = tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	InvalidInsufficientScope   = tessalyv1.InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE
 	InvalidWrongAudience       = tessalyv1.InvalidReason_INVALID_REASON_WRONG_AUDIENCE
+	InvalidClientSecret        = tessalyv1.InvalidReason_INVALID_REASON_CLIENT_SECRET
 )
 
 // CheckResult is the answer to one check. The zero value is not valid.

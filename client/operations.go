@@ -74,6 +74,10 @@ type IssueToken struct {
 	RevocationsPerMinute uint32
 	// WriteBytesPerMinute limits the bytes that an admin token's writes store. Zero selects the default of 4 GiB.
 	WriteBytesPerMinute uint64
+	// ClientSecret issues a token that no check accepts, and that obtains others at POST /oauth2/token. Its default TTL is 90 days.
+	ClientSecret bool
+	// ParentID names a client secret, federation rule or token of the account. The new token is valid only while that one is.
+	ParentID string
 }
 
 // RotateToken atomically revokes a token and issues one with the same attributes.
@@ -206,10 +210,17 @@ func (o RevokeAccount) prepare() (preparedOperation, error) {
 }
 
 func (o IssueToken) prepare() (preparedOperation, error) {
+	if o.ClientSecret && o.TokenID == "" {
+		o.TTL = cmp.Or(o.TTL, registry.DefaultClientSecretLifetime)
+	}
 	prepared, err := prepareToken(token.SlotOf(o.Account), o.TTL, o.TokenID)
+	if o.ParentID != "" {
+		err = cmp.Or(err, validateTokenID(o.ParentID))
+	}
 	prepared.message = &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{
 		Account: o.Account, TokenId: prepared.tokenID, LifetimeSeconds: prepared.lifetimeSeconds, Scopes: o.Scopes, Audiences: o.Audiences,
 		Document: o.Document, RevocationsPerMinute: o.RevocationsPerMinute, WriteBytesPerMinute: o.WriteBytesPerMinute,
+		ClientSecret: o.ClientSecret, ParentTokenId: o.ParentID,
 	}}}
 	return prepared, cmp.Or(err, validateTokenScopes(o.Scopes))
 }

@@ -22,6 +22,7 @@ const (
 	StateExpired        = tessalyv1.RecordState_RECORD_STATE_EXPIRED
 	StateAccountDeleted = tessalyv1.RecordState_RECORD_STATE_ACCOUNT_DELETED
 	StateQuarantined    = tessalyv1.RecordState_RECORD_STATE_QUARANTINED
+	StateParentDeleted  = tessalyv1.RecordState_RECORD_STATE_PARENT_DELETED
 )
 
 // Account is an account record. Listings omit Document.
@@ -58,6 +59,11 @@ type Token struct {
 	WriteBytesPerMinute uint64
 	// Imported is true if another system generated the secret.
 	Imported bool
+	// ClientSecret and ParentID are as in IssueToken.
+	ClientSecret bool
+	ParentID     string
+	// FederationRuleName is set if the record is that of a federation rule, which has no secret.
+	FederationRuleName string
 	// RevocationSequence increases with each revocation that covers the record, and is zero without one.
 	RevocationSequence uint64
 }
@@ -175,5 +181,6 @@ func convertToken(record *tessalyv1.Token) Token {
 		CreateTime: convertTime(record.CreateTime), ExpireTime: convertTime(record.ExpireTime),
 		RevocationsPerMinute: record.RevocationsPerMinute,
 		WriteBytesPerMinute:  record.WriteBytesPerMinute, Imported: record.Imported, RevocationSequence: record.RevocationSequence,
+		ClientSecret: record.ClientSecret, ParentID: record.ParentTokenId, FederationRuleName: record.FederationRuleName,
 	}
 }

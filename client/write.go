@@ -205,6 +205,9 @@ func (s *writeState) recordFailure(failure *Error, mayHaveArrived bool) {
 func (s *writeState) buildResult(identity writeIdentity, lastFailure *Error) (WriteResult, error) {
 	result := WriteResult{TokenID: s.prepared.tokenID, Token: s.prepared.secret}
 	if s.committed != nil {
+		if err := registry.CheckRestrictionsApplied(s.prepared.message, s.committed); err != nil {
+			return WriteResult{}, convertError(err)
+		}
 		result.CommitTime, result.Revision, result.AccountUID = convertTime(s.committed.CommitTime), s.committed.Revision, s.committed.AccountUid
 		result.MatchedNothing = s.committed.GetMatchedNothing()
 		return result, nil

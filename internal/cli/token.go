@@ -60,7 +60,8 @@ func newTokenIssueCommand(app *application) *cobra.Command {
 		Long: `Issue a token and print it on stdout, with its ID and commit time on stderr. The secret is generated
 here and only its digest is sent, so it cannot be shown again.`,
 		Example: `  TOKEN=$(tessaly token issue payments/prod/ledger)
-  tessaly token issue payments/prod/ledger --ttl 15m --scope ledger:read --json`,
+  tessaly token issue payments/prod/ledger --ttl 15m --scope ledger:read --json
+  tessaly token issue payments/prod/ledger --client-secret > ledger.secret`,
 		Args: requireArgument("ACCOUNT"),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			operation.Account, operation.WriteBytesPerMinute = args[0], uint64(writeBytesPerMinute)
@@ -70,7 +71,8 @@ here and only its digest is sent, so it cannot be shown again.`,
 			return app.runWrite(command, &flags, writePlan{operation: operation, summary: "Issued a token for " + args[0]})
 		},
 	}
-	registerTTL(command, &operation.TTL, client.DefaultTTL, "lifetime of the token, such as 15m or 90d")
+	registerTTL(command, &operation.TTL, 0, "lifetime of the token, such as 15m (default 1h, or 90d for a client secret)")
+	command.Flags().BoolVar(&operation.ClientSecret, "client-secret", false, "issue a secret for POST /oauth2/token, which no check accepts")
 	command.Flags().StringArrayVar(&operation.Scopes, "scope", nil, "limit the token to this `scope`; repeat the flag for more")
 	command.Flags().StringArrayVar(&operation.Audiences, "audience", nil, "an `audience` of the token; repeat the flag for more")
 	command.Flags().Uint32Var(&operation.RevocationsPerMinute, "revocations-per-minute", 0, "revocation rate limit of an admin token")
@@ -223,6 +225,9 @@ type tokenOutput struct {
 	RevocationsPerMinute uint32    `json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64    `json:"write_bytes_per_minute,omitempty"`
 	Imported             bool      `json:"imported,omitempty"`
+	ClientSecret         bool      `json:"client_secret,omitempty"`
+	FederationRule       string    `json:"federation_rule,omitempty"`
+	ParentTokenID        string    `json:"parent_token_id,omitempty"`
 	Revision             uint64    `json:"revision"`
 	CreateTime           timestamp `json:"create_time"`
 	ExpireTime           timestamp `json:"expire_time"`
@@ -234,13 +239,26 @@ func newTokenOutput(record client.Token) tokenOutput {
 		TokenID: record.ID, Account: record.Account, AccountUID: formatUID(record.AccountUID), State: formatState(record.State),
 		Scopes: replaceNil(record.Scopes), Audiences: replaceNil(record.Audiences), RevocationsPerMinute: record.RevocationsPerMinute,
 		WriteBytesPerMinute: record.WriteBytesPerMinute, Imported: record.Imported,
+		ClientSecret: record.ClientSecret, FederationRule: record.FederationRuleName, ParentTokenID: record.ParentID,
 		Revision: record.Revision, CreateTime: timestamp(record.CreateTime), ExpireTime: timestamp(record.ExpireTime),
 		DocumentFields: importfile.EncodeDocument(record.Document),
 	}
 }
 
 func (o tokenOutput) formatCells() []string {
-	return []string{o.TokenID, o.State, formatSeconds(o.CreateTime), formatSeconds(o.ExpireTime), formatList(o.Scopes)}
+	return []string{o.TokenID, o.State, formatSeconds(o.CreateTime), formatSeconds(o.ExpireTime), formatList(o.Scopes), o.formatKind()}
+}
+
+// formatKind returns "" for an ordinary token.
+func (o tokenOutput) formatKind() string {
+	switch {
+	case o.ClientSecret:
+		return "client_secret"
+	case o.FederationRule != "":
+		return "federation_rule"
+	default:
+		return ""
+	}
 }
 
 func newTokenGetCommand(app *application) *cobra.Command {
@@ -265,6 +283,7 @@ func newTokenGetCommand(app *application) *cobra.Command {
 				return app.printRecord(&flags, output, record.Document,
 					field{"token_id", output.TokenID}, field{"account", output.Account}, field{"account_uid", output.AccountUID},
 					field{"state", output.State}, field{"scopes", formatList(output.Scopes)}, field{"audiences", formatList(output.Audiences)},
+					field{"kind", output.formatKind()}, field{"parent_token_id", output.ParentTokenID},
 					field{"revocations_per_minute", formatNonzero(uint64(output.RevocationsPerMinute))},
 					field{"write_bytes_per_minute", formatNonzero(output.WriteBytesPerMinute)},
 					field{"revision", formatNonzero(output.Revision)},
@@ -287,7 +306,7 @@ func newTokenListCommand(app *application) *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runWithClient(func(registryClient *client.Client) error {
 				records := registryClient.ListTokens(command.Context(), args[0], flags.buildOptions()...)
-				return printListing(app, &flags, "tokens", []string{"TOKEN_ID", "STATE", "CREATED", "EXPIRES", "SCOPES"}, records, newTokenOutput)
+				return printListing(app, &flags, "tokens", []string{"TOKEN_ID", "STATE", "CREATED", "EXPIRES", "SCOPES", "KIND"}, records, newTokenOutput)
 			})
 		},
 	}

@@ -39,7 +39,7 @@ func newTokenReissueCommand(app *application) *cobra.Command {
 		Short: "Replace the accounts and tokens of a list of revocations",
 		Long: `Issue a new token for each one in LIST, the result of 'tessaly vault revocations', with the same account, scopes,
 audiences, document and expiry. A revoked account is deleted and created again under a new UID. Lines with a
-skip_reason, and tokens that have expired since, are skipped. A line fails if its record was
+skip_reason, and tokens that have expired since or whose parent is revoked, are skipped. A line fails if its record was
 deleted, changed or revoked again after the list was made. The revoked secrets stay invalid.
 
 The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
@@ -168,6 +168,10 @@ func parseReissueLine(text []byte, number int) (line *reissueLine, err error) {
 
 // reissueBatch returns an error only if no further line can succeed.
 func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) error {
+	batch, err := r.skipOrphanedTokens(ctx, batch)
+	if err != nil {
+		return err
+	}
 	if err := r.markWithdrawnTokens(ctx, batch); err != nil {
 		return err
 	}
@@ -234,6 +238,27 @@ func (r *tokenReissuer) isUnissued(ctx context.Context, idText string) bool {
 	return client.ReasonOf(err) == client.ReasonNotFound
 }
 
+// skipOrphanedTokens omits the tokens whose parent is revoked or deleted. No replacement could be valid, and their workloads
+// obtain new ones.
+func (r *tokenReissuer) skipOrphanedTokens(ctx context.Context, batch []*reissueLine) (kept []*reissueLine, err error) {
+	isWithdrawn := map[string]bool{"": false}
+	for _, line := range batch {
+		if _, isKnown := isWithdrawn[line.ParentTokenID]; !isKnown {
+			parent, err := r.client.GetToken(ctx, line.ParentTokenID)
+			if isClusterFailure(err) {
+				return nil, fmt.Errorf("line %d: %w", line.number, err)
+			}
+			isWithdrawn[line.ParentTokenID] = parent.State == client.StateRevoked || client.ReasonOf(err) == client.ReasonNotFound
+		}
+		if isWithdrawn[line.ParentTokenID] {
+			r.output.SkippedCount++
+		} else {
+			kept = append(kept, line)
+		}
+	}
+	return kept, nil
+}
+
 func (r *tokenReissuer) markWithdrawnTokens(ctx context.Context, batch []*reissueLine) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentAccounts)
@@ -265,6 +290,7 @@ func (r *tokenReissuer) buildIssuance(line *reissueLine, scopes []string) client
 		Account: line.Account, TokenID: r.secrets.findOrGenerate(line.Account, line.TokenID, expireTime),
 		// The client takes only nil for a token that names no scope.
 		Scopes: append([]string(nil), scopes...), Audiences: line.Audiences, Document: line.document,
+		ClientSecret: line.ClientSecret, ParentID: line.ParentTokenID,
 	}
 	if registry.HasReservedScope(scopes) {
 		issuance.RevocationsPerMinute, issuance.WriteBytesPerMinute = line.RevocationsPerMinute, line.WriteBytesPerMinute

@@ -34,6 +34,8 @@ type revokedLine struct {
 	Disabled             bool     `json:"disabled,omitempty"`
 	RevocationsPerMinute uint32   `json:"revocations_per_minute,omitempty"`
 	WriteBytesPerMinute  uint64   `json:"write_bytes_per_minute,omitempty"`
+	ClientSecret         bool     `json:"client_secret,omitempty"`
+	ParentTokenID        string   `json:"parent_token_id,omitempty"`
 	importfile.DocumentFields
 }
 
@@ -149,6 +151,7 @@ func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revoke
 		Scopes: record.GetScopes(), Audiences: record.GetAudiences(), Disabled: record.GetDisabled(), DocumentFields: importfile.EncodeDocument(record.GetDocument()),
 		RevocationsPerMinute: record.GetRevocationsPerMinute(), WriteBytesPerMinute: record.GetWriteBytesPerMinute(),
 		Revision: record.GetRevision(), ArchivedSequence: record.GetArchivedSequence(),
+		ClientSecret: record.GetClientSecret(), ParentTokenID: record.GetParentTokenId(),
 	}
 }
 

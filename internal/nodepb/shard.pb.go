@@ -26,7 +26,7 @@ const (
 // Principal is a caller that a gateway has authenticated.
 type Principal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "operator:NAME", "client:NAME" or "token:TOKEN_ID".
+	// "operator:NAME", "client:NAME", "token:TOKEN_ID" or "federation:RULE:SUBJECT".
 	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Operator bool   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// The caller's reserved scopes.
@@ -37,7 +37,9 @@ type Principal struct {
 	// The account of an admin token.
 	Account string `protobuf:"bytes,10,opt,name=account,proto3" json:"account,omitempty"`
 	// The deny list entries that reject its certificate.
-	DenyEntries   []string `protobuf:"bytes,11,rep,name=deny_entries,json=denyEntries,proto3" json:"deny_entries,omitempty"`
+	DenyEntries []string `protobuf:"bytes,11,rep,name=deny_entries,json=denyEntries,proto3" json:"deny_entries,omitempty"`
+	// The client secret, token or federation rule with which a workload has authenticated at the token endpoint.
+	CredentialId  string `protobuf:"bytes,20,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *Principal) GetDenyEntries() []string {
 		return x.DenyEntries
 	}
 	return nil
+}
+
+func (x *Principal) GetCredentialId() string {
+	if x != nil {
+		return x.CredentialId
+	}
+	return ""
 }
 
 type WriteRequest struct {
@@ -3015,7 +3024,7 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xfb\x01\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xa0\x02\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
@@ -3024,7 +3033,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\x05 \x01(\x04R\x13writeBytesPerMinute\x12\x18\n" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
-	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\"\xd7\x05\n" +
+	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\x12#\n" +
+	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\xd7\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +

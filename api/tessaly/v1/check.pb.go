@@ -94,21 +94,24 @@ const (
 	InvalidReason_INVALID_REASON_INSUFFICIENT_SCOPE InvalidReason = 8
 	// The token is otherwise valid, but does not name the audience that the check requires.
 	InvalidReason_INVALID_REASON_WRONG_AUDIENCE InvalidReason = 9
+	// The token is a client secret, which only POST /oauth2/token accepts.
+	InvalidReason_INVALID_REASON_CLIENT_SECRET InvalidReason = 10
 )
 
 // Enum value maps for InvalidReason.
 var (
 	InvalidReason_name = map[int32]string{
-		0: "INVALID_REASON_UNSPECIFIED",
-		1: "INVALID_REASON_MALFORMED",
-		2: "INVALID_REASON_UNKNOWN",
-		3: "INVALID_REASON_EXPIRED",
-		4: "INVALID_REASON_REVOKED",
-		5: "INVALID_REASON_ACCOUNT_DISABLED",
-		6: "INVALID_REASON_ACCOUNT_DELETED",
-		7: "INVALID_REASON_OUTSIDE_CALLER_PREFIX",
-		8: "INVALID_REASON_INSUFFICIENT_SCOPE",
-		9: "INVALID_REASON_WRONG_AUDIENCE",
+		0:  "INVALID_REASON_UNSPECIFIED",
+		1:  "INVALID_REASON_MALFORMED",
+		2:  "INVALID_REASON_UNKNOWN",
+		3:  "INVALID_REASON_EXPIRED",
+		4:  "INVALID_REASON_REVOKED",
+		5:  "INVALID_REASON_ACCOUNT_DISABLED",
+		6:  "INVALID_REASON_ACCOUNT_DELETED",
+		7:  "INVALID_REASON_OUTSIDE_CALLER_PREFIX",
+		8:  "INVALID_REASON_INSUFFICIENT_SCOPE",
+		9:  "INVALID_REASON_WRONG_AUDIENCE",
+		10: "INVALID_REASON_CLIENT_SECRET",
 	}
 	InvalidReason_value = map[string]int32{
 		"INVALID_REASON_UNSPECIFIED":           0,
@@ -121,6 +124,7 @@ var (
 		"INVALID_REASON_OUTSIDE_CALLER_PREFIX": 7,
 		"INVALID_REASON_INSUFFICIENT_SCOPE":    8,
 		"INVALID_REASON_WRONG_AUDIENCE":        9,
+		"INVALID_REASON_CLIENT_SECRET":         10,
 	}
 )
 
@@ -509,7 +513,7 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x18CHECK_RESULT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CHECK_RESULT_VALID\x10\x01\x12\x18\n" +
 	"\x14CHECK_RESULT_INVALID\x10\x02\x12\x1c\n" +
-	"\x18CHECK_RESULT_UNAVAILABLE\x10\x03*\xde\x02\n" +
+	"\x18CHECK_RESULT_UNAVAILABLE\x10\x03*\x80\x03\n" +
 	"\rInvalidReason\x12\x1e\n" +
 	"\x1aINVALID_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18INVALID_REASON_MALFORMED\x10\x01\x12\x1a\n" +
@@ -520,7 +524,9 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x1eINVALID_REASON_ACCOUNT_DELETED\x10\x06\x12(\n" +
 	"$INVALID_REASON_OUTSIDE_CALLER_PREFIX\x10\a\x12%\n" +
 	"!INVALID_REASON_INSUFFICIENT_SCOPE\x10\b\x12!\n" +
-	"\x1dINVALID_REASON_WRONG_AUDIENCE\x10\t2\xa0\x01\n" +
+	"\x1dINVALID_REASON_WRONG_AUDIENCE\x10\t\x12 \n" +
+	"\x1cINVALID_REASON_CLIENT_SECRET\x10\n" +
+	"2\xa0\x01\n" +
 	"\fCheckService\x12<\n" +
 	"\x05Check\x12\x18.tessaly.v1.CheckRequest\x1a\x19.tessaly.v1.CheckResponse\x12R\n" +
 	"\vCheckStream\x12\x1e.tessaly.v1.CheckStreamRequest\x1a\x1f.tessaly.v1.CheckStreamResponse(\x010\x01B6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"

@@ -126,6 +126,8 @@ const (
 	RecordState_RECORD_STATE_ACCOUNT_DELETED RecordState = 5
 	// The token would be active, but a recovery may have lost its revocation, and awaits acceptance.
 	RecordState_RECORD_STATE_QUARANTINED RecordState = 6
+	// The client secret, federation rule or token with which it was obtained no longer exists.
+	RecordState_RECORD_STATE_PARENT_DELETED RecordState = 7
 )
 
 // Enum value maps for RecordState.
@@ -138,6 +140,7 @@ var (
 		4: "RECORD_STATE_EXPIRED",
 		5: "RECORD_STATE_ACCOUNT_DELETED",
 		6: "RECORD_STATE_QUARANTINED",
+		7: "RECORD_STATE_PARENT_DELETED",
 	}
 	RecordState_value = map[string]int32{
 		"RECORD_STATE_UNSPECIFIED":     0,
@@ -147,6 +150,7 @@ var (
 		"RECORD_STATE_EXPIRED":         4,
 		"RECORD_STATE_ACCOUNT_DELETED": 5,
 		"RECORD_STATE_QUARANTINED":     6,
+		"RECORD_STATE_PARENT_DELETED":  7,
 	}
 )
 
@@ -445,6 +449,11 @@ type Token struct {
 	RotationTtl *durationpb.Duration `protobuf:"bytes,14,opt,name=rotation_ttl,json=rotationTtl,proto3" json:"rotation_ttl,omitempty"`
 	// The sequence of the newest revocation that covers the record, or zero. Omitted from stale reads.
 	RevocationSequence uint64 `protobuf:"varint,15,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	// As in IssueTokenRequest.
+	ClientSecret  bool   `protobuf:"varint,20,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
+	ParentTokenId string `protobuf:"bytes,21,opt,name=parent_token_id,json=parentTokenId,proto3" json:"parent_token_id,omitempty"`
+	// Set if the record is that of a federation rule, which has no secret.
+	FederationRuleName string `protobuf:"bytes,22,opt,name=federation_rule_name,json=federationRuleName,proto3" json:"federation_rule_name,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -584,6 +593,515 @@ func (x *Token) GetRevocationSequence() uint64 {
 	return 0
 }
 
+func (x *Token) GetClientSecret() bool {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return false
+}
+
+func (x *Token) GetParentTokenId() string {
+	if x != nil {
+		return x.ParentTokenId
+	}
+	return ""
+}
+
+func (x *Token) GetFederationRuleName() string {
+	if x != nil {
+		return x.FederationRuleName
+	}
+	return ""
+}
+
+// FederationRule lets the holder of a matching JWT obtain tokens of one account at POST /oauth2/token. It is immutable.
+type FederationRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The JWT's iss and sub must equal issuer and subject, and its aud must contain audience.
+	Issuer   string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Audience string `protobuf:"bytes,3,opt,name=audience,proto3" json:"audience,omitempty"`
+	Subject  string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The JWT must meet all of these.
+	Claims []*ClaimCondition `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The lifetime of the tokens, unless a request asks for less. Zero selects one hour.
+	MaxTtlSeconds uint32 `protobuf:"varint,6,opt,name=max_ttl_seconds,json=maxTtlSeconds,proto3" json:"max_ttl_seconds,omitempty"`
+	// The PEM certificates that verify the issuer's HTTPS servers. Without them, a gateway uses its system's.
+	CaCertificates string `protobuf:"bytes,7,opt,name=ca_certificates,json=caCertificates,proto3" json:"ca_certificates,omitempty"`
+	// A JSON Web Key Set of public keys. With it, the issuer is never contacted.
+	Jwks          string `protobuf:"bytes,8,opt,name=jwks,proto3" json:"jwks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FederationRule) Reset() {
+	*x = FederationRule{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FederationRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FederationRule) ProtoMessage() {}
+
+func (x *FederationRule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FederationRule.ProtoReflect.Descriptor instead.
+func (*FederationRule) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FederationRule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FederationRule) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *FederationRule) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
+func (x *FederationRule) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *FederationRule) GetClaims() []*ClaimCondition {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *FederationRule) GetMaxTtlSeconds() uint32 {
+	if x != nil {
+		return x.MaxTtlSeconds
+	}
+	return 0
+}
+
+func (x *FederationRule) GetCaCertificates() string {
+	if x != nil {
+		return x.CaCertificates
+	}
+	return ""
+}
+
+func (x *FederationRule) GetJwks() string {
+	if x != nil {
+		return x.Jwks
+	}
+	return ""
+}
+
+// ClaimCondition requires a string, number or boolean with the text of value, or a list that has one.
+type ClaimCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a top-level claim, or a JSON Pointer such as "/kubernetes.io/namespace".
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimCondition) Reset() {
+	*x = ClaimCondition{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimCondition) ProtoMessage() {}
+
+func (x *ClaimCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimCondition.ProtoReflect.Descriptor instead.
+func (*ClaimCondition) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClaimCondition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClaimCondition) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+type CreateFederationRuleRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Rule      *FederationRule        `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Limits on the scopes and audiences of the tokens. An empty list sets none.
+	Scopes         []string `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	TokenAudiences []string `protobuf:"bytes,5,rep,name=token_audiences,json=tokenAudiences,proto3" json:"token_audiences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CreateFederationRuleRequest) Reset() {
+	*x = CreateFederationRuleRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateFederationRuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateFederationRuleRequest) ProtoMessage() {}
+
+func (x *CreateFederationRuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateFederationRuleRequest.ProtoReflect.Descriptor instead.
+func (*CreateFederationRuleRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreateFederationRuleRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CreateFederationRuleRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *CreateFederationRuleRequest) GetRule() *FederationRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *CreateFederationRuleRequest) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *CreateFederationRuleRequest) GetTokenAudiences() []string {
+	if x != nil {
+		return x.TokenAudiences
+	}
+	return nil
+}
+
+type RevokeFederationRuleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeFederationRuleRequest) Reset() {
+	*x = RevokeFederationRuleRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeFederationRuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeFederationRuleRequest) ProtoMessage() {}
+
+func (x *RevokeFederationRuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeFederationRuleRequest.ProtoReflect.Descriptor instead.
+func (*RevokeFederationRuleRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RevokeFederationRuleRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListFederationRulesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ListAccountsRequest.
+	PageSize      int32  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFederationRulesRequest) Reset() {
+	*x = ListFederationRulesRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFederationRulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFederationRulesRequest) ProtoMessage() {}
+
+func (x *ListFederationRulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFederationRulesRequest.ProtoReflect.Descriptor instead.
+func (*ListFederationRulesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListFederationRulesRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListFederationRulesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListFederationRulesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In name order.
+	Rules         []*FederationRuleRecord `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	NextPageToken string                  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFederationRulesResponse) Reset() {
+	*x = ListFederationRulesResponse{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFederationRulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFederationRulesResponse) ProtoMessage() {}
+
+func (x *ListFederationRulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFederationRulesResponse.ProtoReflect.Descriptor instead.
+func (*ListFederationRulesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListFederationRulesResponse) GetRules() []*FederationRuleRecord {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *ListFederationRulesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type FederationRuleRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parent_token_id of the rule's tokens. RevokeToken accepts it.
+	RuleId         string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	Account        string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	AccountUid     uint64                 `protobuf:"fixed64,3,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	Rule           *FederationRule        `protobuf:"bytes,4,opt,name=rule,proto3" json:"rule,omitempty"`
+	Scopes         []string               `protobuf:"bytes,5,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	TokenAudiences []string               `protobuf:"bytes,6,rep,name=token_audiences,json=tokenAudiences,proto3" json:"token_audiences,omitempty"`
+	State          RecordState            `protobuf:"varint,7,opt,name=state,proto3,enum=tessaly.v1.RecordState" json:"state,omitempty"`
+	CreateTime     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FederationRuleRecord) Reset() {
+	*x = FederationRuleRecord{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FederationRuleRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FederationRuleRecord) ProtoMessage() {}
+
+func (x *FederationRuleRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FederationRuleRecord.ProtoReflect.Descriptor instead.
+func (*FederationRuleRecord) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FederationRuleRecord) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
+func (x *FederationRuleRecord) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *FederationRuleRecord) GetAccountUid() uint64 {
+	if x != nil {
+		return x.AccountUid
+	}
+	return 0
+}
+
+func (x *FederationRuleRecord) GetRule() *FederationRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *FederationRuleRecord) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *FederationRuleRecord) GetTokenAudiences() []string {
+	if x != nil {
+		return x.TokenAudiences
+	}
+	return nil
+}
+
+func (x *FederationRuleRecord) GetState() RecordState {
+	if x != nil {
+		return x.State
+	}
+	return RecordState_RECORD_STATE_UNSPECIFIED
+}
+
+func (x *FederationRuleRecord) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
 type ScopeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Scopes        []string               `protobuf:"bytes,1,rep,name=scopes,proto3" json:"scopes,omitempty"`
@@ -593,7 +1111,7 @@ type ScopeList struct {
 
 func (x *ScopeList) Reset() {
 	*x = ScopeList{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[3]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +1123,7 @@ func (x *ScopeList) String() string {
 func (*ScopeList) ProtoMessage() {}
 
 func (x *ScopeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[3]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +1136,7 @@ func (x *ScopeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeList.ProtoReflect.Descriptor instead.
 func (*ScopeList) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScopeList) GetScopes() []string {
@@ -641,7 +1159,7 @@ type CreateAccountRequest struct {
 
 func (x *CreateAccountRequest) Reset() {
 	*x = CreateAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[4]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +1171,7 @@ func (x *CreateAccountRequest) String() string {
 func (*CreateAccountRequest) ProtoMessage() {}
 
 func (x *CreateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[4]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +1184,7 @@ func (x *CreateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateAccountRequest) GetRequestId() string {
@@ -720,7 +1238,7 @@ type UpdateAccountRequest struct {
 
 func (x *UpdateAccountRequest) Reset() {
 	*x = UpdateAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +1250,7 @@ func (x *UpdateAccountRequest) String() string {
 func (*UpdateAccountRequest) ProtoMessage() {}
 
 func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1263,7 @@ func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAccountRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateAccountRequest) GetRequestId() string {
@@ -809,7 +1327,7 @@ type DeleteAccountRequest struct {
 
 func (x *DeleteAccountRequest) Reset() {
 	*x = DeleteAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1339,7 @@ func (x *DeleteAccountRequest) String() string {
 func (*DeleteAccountRequest) ProtoMessage() {}
 
 func (x *DeleteAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1352,7 @@ func (x *DeleteAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteAccountRequest) GetRequestId() string {
@@ -875,7 +1393,7 @@ type RevokeAccountRequest struct {
 
 func (x *RevokeAccountRequest) Reset() {
 	*x = RevokeAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1405,7 @@ func (x *RevokeAccountRequest) String() string {
 func (*RevokeAccountRequest) ProtoMessage() {}
 
 func (x *RevokeAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1418,7 @@ func (x *RevokeAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccountRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeAccountRequest) GetRequestId() string {
@@ -938,13 +1456,20 @@ type IssueTokenRequest struct {
 	// With token_id: the lifetime from which the client computed its expiry, which a rotation keeps by default. Without
 	// it, that is the time from the commit to the expiry.
 	LifetimeSeconds uint32 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No check accepts the token. It obtains tokens of its account at POST /oauth2/token, and its default ttl is 90 days.
+	ClientSecret bool `protobuf:"varint,20,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
+	// A client secret, federation rule or token of the same account. The new token is valid only while that one is, expires
+	// no later, and has at most its scopes and audiences.
+	ParentTokenId string `protobuf:"bytes,21,opt,name=parent_token_id,json=parentTokenId,proto3" json:"parent_token_id,omitempty"`
+	// Set by CreateFederationRule, which also checks that the name is unused.
+	FederationRule *FederationRule `protobuf:"bytes,22,opt,name=federation_rule,json=federationRule,proto3" json:"federation_rule,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1481,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1494,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IssueTokenRequest) GetRequestId() string {
@@ -1049,6 +1574,27 @@ func (x *IssueTokenRequest) GetLifetimeSeconds() uint32 {
 	return 0
 }
 
+func (x *IssueTokenRequest) GetClientSecret() bool {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return false
+}
+
+func (x *IssueTokenRequest) GetParentTokenId() string {
+	if x != nil {
+		return x.ParentTokenId
+	}
+	return ""
+}
+
+func (x *IssueTokenRequest) GetFederationRule() *FederationRule {
+	if x != nil {
+		return x.FederationRule
+	}
+	return nil
+}
+
 type RotateTokenRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1066,7 +1612,7 @@ type RotateTokenRequest struct {
 
 func (x *RotateTokenRequest) Reset() {
 	*x = RotateTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1624,7 @@ func (x *RotateTokenRequest) String() string {
 func (*RotateTokenRequest) ProtoMessage() {}
 
 func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1637,7 @@ func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateTokenRequest.ProtoReflect.Descriptor instead.
 func (*RotateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RotateTokenRequest) GetRequestId() string {
@@ -1142,7 +1688,7 @@ type UpdateTokenRequest struct {
 
 func (x *UpdateTokenRequest) Reset() {
 	*x = UpdateTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1700,7 @@ func (x *UpdateTokenRequest) String() string {
 func (*UpdateTokenRequest) ProtoMessage() {}
 
 func (x *UpdateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1713,7 @@ func (x *UpdateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTokenRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateTokenRequest) GetRequestId() string {
@@ -1217,7 +1763,7 @@ type DeleteTokenRequest struct {
 
 func (x *DeleteTokenRequest) Reset() {
 	*x = DeleteTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1775,7 @@ func (x *DeleteTokenRequest) String() string {
 func (*DeleteTokenRequest) ProtoMessage() {}
 
 func (x *DeleteTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1788,7 @@ func (x *DeleteTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTokenRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteTokenRequest) GetRequestId() string {
@@ -1286,7 +1832,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1844,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1857,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeTokenRequest) GetRequestId() string {
@@ -1345,7 +1891,7 @@ type RevokeAccountTokensRequest struct {
 
 func (x *RevokeAccountTokensRequest) Reset() {
 	*x = RevokeAccountTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1903,7 @@ func (x *RevokeAccountTokensRequest) String() string {
 func (*RevokeAccountTokensRequest) ProtoMessage() {}
 
 func (x *RevokeAccountTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1916,7 @@ func (x *RevokeAccountTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccountTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAccountTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeAccountTokensRequest) GetRequestId() string {
@@ -1398,7 +1944,7 @@ type RevokePrefixRequest struct {
 
 func (x *RevokePrefixRequest) Reset() {
 	*x = RevokePrefixRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1956,7 @@ func (x *RevokePrefixRequest) String() string {
 func (*RevokePrefixRequest) ProtoMessage() {}
 
 func (x *RevokePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1969,7 @@ func (x *RevokePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrefixRequest.ProtoReflect.Descriptor instead.
 func (*RevokePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokePrefixRequest) GetRequestId() string {
@@ -1464,14 +2010,16 @@ type WriteResult struct {
 	// revocation is recorded all the same. Otherwise, and until every node is upgraded, the field is absent.
 	MatchedNothing *bool `protobuf:"varint,11,opt,name=matched_nothing,json=matchedNothing,proto3,oneof" json:"matched_nothing,omitempty"`
 	// Set only between a store and a gateway: identifies the call that committed a shard's part of a prefix revocation.
-	AttemptNonce  *uint64 `protobuf:"fixed64,12,opt,name=attempt_nonce,json=attemptNonce,proto3,oneof" json:"attempt_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AttemptNonce *uint64 `protobuf:"fixed64,12,opt,name=attempt_nonce,json=attemptNonce,proto3,oneof" json:"attempt_nonce,omitempty"`
+	// True if the issuance had client_secret or parent_token_id. Release e4225d2 ignores both, and then omits this field.
+	RestrictionsApplied *bool `protobuf:"varint,20,opt,name=restrictions_applied,json=restrictionsApplied,proto3,oneof" json:"restrictions_applied,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +2031,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +2044,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteResult) GetCommitTime() *timestamppb.Timestamp {
@@ -1583,6 +2131,13 @@ func (x *WriteResult) GetAttemptNonce() uint64 {
 	return 0
 }
 
+func (x *WriteResult) GetRestrictionsApplied() bool {
+	if x != nil && x.RestrictionsApplied != nil {
+		return *x.RestrictionsApplied
+	}
+	return false
+}
+
 // ImportedToken is a token whose secret another system generated.
 type ImportedToken struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1603,7 +2158,7 @@ type ImportedToken struct {
 
 func (x *ImportedToken) Reset() {
 	*x = ImportedToken{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +2170,7 @@ func (x *ImportedToken) String() string {
 func (*ImportedToken) ProtoMessage() {}
 
 func (x *ImportedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +2183,7 @@ func (x *ImportedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedToken.ProtoReflect.Descriptor instead.
 func (*ImportedToken) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportedToken) GetAccount() string {
@@ -1692,7 +2247,7 @@ type ImportTokensRequest struct {
 
 func (x *ImportTokensRequest) Reset() {
 	*x = ImportTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +2259,7 @@ func (x *ImportTokensRequest) String() string {
 func (*ImportTokensRequest) ProtoMessage() {}
 
 func (x *ImportTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2272,7 @@ func (x *ImportTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportTokensRequest.ProtoReflect.Descriptor instead.
 func (*ImportTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportTokensRequest) GetTokens() []*ImportedToken {
@@ -1744,7 +2299,7 @@ type ImportTokensResponse struct {
 
 func (x *ImportTokensResponse) Reset() {
 	*x = ImportTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2311,7 @@ func (x *ImportTokensResponse) String() string {
 func (*ImportTokensResponse) ProtoMessage() {}
 
 func (x *ImportTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2324,7 @@ func (x *ImportTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportTokensResponse.ProtoReflect.Descriptor instead.
 func (*ImportTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportTokensResponse) GetResults() []*WriteResult {
@@ -1797,7 +2352,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2364,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2377,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportStep) GetTokenId() []byte {
@@ -1879,7 +2434,7 @@ type ImportStepResult struct {
 
 func (x *ImportStepResult) Reset() {
 	*x = ImportStepResult{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2446,7 @@ func (x *ImportStepResult) String() string {
 func (*ImportStepResult) ProtoMessage() {}
 
 func (x *ImportStepResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2459,7 @@ func (x *ImportStepResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStepResult.ProtoReflect.Descriptor instead.
 func (*ImportStepResult) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportStepResult) GetAliasEpoch() uint64 {
@@ -1944,7 +2499,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2511,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2524,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -2176,7 +2731,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2743,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2756,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchWriteRequest) GetRequestId() string {
@@ -2227,7 +2782,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2794,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2807,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WriteStreamRequest) GetCalls() []*WriteCall {
@@ -2281,7 +2836,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2848,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2861,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -2353,7 +2908,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2920,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2933,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WriteStreamResponse) GetReplies() []*WriteReply {
@@ -2399,7 +2954,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2966,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2979,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -2451,7 +3006,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +3018,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +3031,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -2498,7 +3053,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +3065,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +3078,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyRange) GetPrefix() string {
@@ -2557,7 +3112,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +3124,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +3137,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -2613,7 +3168,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +3180,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +3193,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListAccountsRequest) GetRange() *KeyRange {
@@ -2680,7 +3235,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3247,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3260,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -2737,7 +3292,7 @@ type GetTokenRequest struct {
 
 func (x *GetTokenRequest) Reset() {
 	*x = GetTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +3304,7 @@ func (x *GetTokenRequest) String() string {
 func (*GetTokenRequest) ProtoMessage() {}
 
 func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +3317,7 @@ func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTokenRequest) GetTokenId() string {
@@ -2806,7 +3361,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +3373,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +3386,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTokensRequest) GetAccount() string {
@@ -2872,7 +3427,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3439,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3452,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2938,7 +3493,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"updateTime\x12\x1a\n" +
 	"\bdisabled\x18\t \x01(\bR\bdisabled\x12/\n" +
 	"\x13revocation_sequence\x18\n" +
-	" \x01(\x04R\x12revocationSequence\"\xea\x04\n" +
+	" \x01(\x04R\x12revocationSequence\"\xe9\x05\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -2958,7 +3513,49 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\f \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
 	"\bimported\x18\r \x01(\bR\bimported\x12<\n" +
 	"\frotation_ttl\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\vrotationTtl\x12/\n" +
-	"\x13revocation_sequence\x18\x0f \x01(\x04R\x12revocationSequence\"#\n" +
+	"\x13revocation_sequence\x18\x0f \x01(\x04R\x12revocationSequence\x12#\n" +
+	"\rclient_secret\x18\x14 \x01(\bR\fclientSecret\x12&\n" +
+	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId\x120\n" +
+	"\x14federation_rule_name\x18\x16 \x01(\tR\x12federationRuleName\"\x8b\x02\n" +
+	"\x0eFederationRule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
+	"\baudience\x18\x03 \x01(\tR\baudience\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x122\n" +
+	"\x06claims\x18\x05 \x03(\v2\x1a.tessaly.v1.ClaimConditionR\x06claims\x12&\n" +
+	"\x0fmax_ttl_seconds\x18\x06 \x01(\rR\rmaxTtlSeconds\x12'\n" +
+	"\x0fca_certificates\x18\a \x01(\tR\x0ecaCertificates\x12\x12\n" +
+	"\x04jwks\x18\b \x01(\tR\x04jwks\":\n" +
+	"\x0eClaimCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x01\n" +
+	"\x1bCreateFederationRuleRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12.\n" +
+	"\x04rule\x18\x03 \x01(\v2\x1a.tessaly.v1.FederationRuleR\x04rule\x12\x16\n" +
+	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12'\n" +
+	"\x0ftoken_audiences\x18\x05 \x03(\tR\x0etokenAudiences\"1\n" +
+	"\x1bRevokeFederationRuleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"X\n" +
+	"\x1aListFederationRulesRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"}\n" +
+	"\x1bListFederationRulesResponse\x126\n" +
+	"\x05rules\x18\x01 \x03(\v2 .tessaly.v1.FederationRuleRecordR\x05rules\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc7\x02\n" +
+	"\x14FederationRuleRecord\x12\x17\n" +
+	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
+	"\vaccount_uid\x18\x03 \x01(\x06R\n" +
+	"accountUid\x12.\n" +
+	"\x04rule\x18\x04 \x01(\v2\x1a.tessaly.v1.FederationRuleR\x04rule\x12\x16\n" +
+	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x12'\n" +
+	"\x0ftoken_audiences\x18\x06 \x03(\tR\x0etokenAudiences\x12-\n" +
+	"\x05state\x18\a \x01(\x0e2\x17.tessaly.v1.RecordStateR\x05state\x12;\n" +
+	"\vcreate_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\"#\n" +
 	"\tScopeList\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\"\x99\x01\n" +
 	"\x14CreateAccountRequest\x12\x1d\n" +
@@ -2992,7 +3589,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RevokeAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb6\x03\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc8\x04\n" +
 	"\x11IssueTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -3006,7 +3603,10 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x16write_bytes_per_minute\x18\t \x01(\x04R\x13writeBytesPerMinute\x128\n" +
 	"\fscope_subset\x18\n" +
 	" \x01(\v2\x15.tessaly.v1.ScopeListR\vscopeSubset\x12)\n" +
-	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\"\xc8\x01\n" +
+	"\x10lifetime_seconds\x18\v \x01(\rR\x0flifetimeSeconds\x12#\n" +
+	"\rclient_secret\x18\x14 \x01(\bR\fclientSecret\x12&\n" +
+	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId\x12C\n" +
+	"\x0ffederation_rule\x18\x16 \x01(\v2\x1a.tessaly.v1.FederationRuleR\x0efederationRule\"\xc8\x01\n" +
 	"\x12RotateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
@@ -3044,7 +3644,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13RevokePrefixRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x81\x05\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xd2\x05\n" +
 	"\vWriteResult\x12;\n" +
 	"\vcommit_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12\x1a\n" +
@@ -3061,11 +3661,13 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x17earlier_withdrawal_time\x18\n" +
 	" \x01(\x03H\x01R\x15earlierWithdrawalTime\x88\x01\x01\x12,\n" +
 	"\x0fmatched_nothing\x18\v \x01(\bH\x02R\x0ematchedNothing\x88\x01\x01\x12(\n" +
-	"\rattempt_nonce\x18\f \x01(\x06H\x03R\fattemptNonce\x88\x01\x01B\x14\n" +
+	"\rattempt_nonce\x18\f \x01(\x06H\x03R\fattemptNonce\x88\x01\x01\x126\n" +
+	"\x14restrictions_applied\x18\x14 \x01(\bH\x04R\x13restrictionsApplied\x88\x01\x01B\x14\n" +
 	"\x12_withdrawn_accountB\x1a\n" +
 	"\x18_earlier_withdrawal_timeB\x12\n" +
 	"\x10_matched_nothingB\x10\n" +
-	"\x0e_attempt_nonce\"\x8a\x02\n" +
+	"\x0e_attempt_nonceB\x17\n" +
+	"\x15_restrictions_applied\"\x8a\x02\n" +
 	"\rImportedToken\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x16\n" +
@@ -3183,7 +3785,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17ERROR_REASON_OVERLOADED\x10\v\x12\x1c\n" +
 	"\x18ERROR_REASON_UNAVAILABLE\x10\f\x12 \n" +
-	"\x1cERROR_REASON_ATTEMPT_EXPIRED\x10\r*\xd3\x01\n" +
+	"\x1cERROR_REASON_ATTEMPT_EXPIRED\x10\r*\xf4\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RECORD_STATE_ACTIVE\x10\x01\x12\x19\n" +
@@ -3191,15 +3793,15 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x14RECORD_STATE_REVOKED\x10\x03\x12\x18\n" +
 	"\x14RECORD_STATE_EXPIRED\x10\x04\x12 \n" +
 	"\x1cRECORD_STATE_ACCOUNT_DELETED\x10\x05\x12\x1c\n" +
-	"\x18RECORD_STATE_QUARANTINED\x10\x06*\xbd\x01\n" +
+	"\x18RECORD_STATE_QUARANTINED\x10\x06\x12\x1f\n" +
+	"\x1bRECORD_STATE_PARENT_DELETED\x10\a*\xbd\x01\n" +
 	"\rImportOutcome\x12\x1e\n" +
 	"\x1aIMPORT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17IMPORT_OUTCOME_IMPORTED\x10\x01\x12\x1b\n" +
 	"\x17IMPORT_OUTCOME_EXISTING\x10\x02\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_REVOKED\x10\x03\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_EXPIRED\x10\x04\x12\x1a\n" +
-	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xdb\n" +
-	"\n" +
+	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xf7\f\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
 	"\rUpdateAccount\x12 .tessaly.v1.UpdateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
@@ -3222,7 +3824,10 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\fListAccounts\x12\x1f.tessaly.v1.ListAccountsRequest\x1a .tessaly.v1.ListAccountsResponse\x12:\n" +
 	"\bGetToken\x12\x1b.tessaly.v1.GetTokenRequest\x1a\x11.tessaly.v1.Token\x12K\n" +
 	"\n" +
-	"ListTokens\x12\x1d.tessaly.v1.ListTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponseB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
+	"ListTokens\x12\x1d.tessaly.v1.ListTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12X\n" +
+	"\x14CreateFederationRule\x12'.tessaly.v1.CreateFederationRuleRequest\x1a\x17.tessaly.v1.WriteResult\x12f\n" +
+	"\x13ListFederationRules\x12&.tessaly.v1.ListFederationRulesRequest\x1a'.tessaly.v1.ListFederationRulesResponse\x12X\n" +
+	"\x14RevokeFederationRule\x12'.tessaly.v1.RevokeFederationRuleRequest\x1a\x17.tessaly.v1.WriteResultB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
 
 var (
 	file_api_tessaly_v1_registry_proto_rawDescOnce sync.Once
@@ -3237,133 +3842,153 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
-	(ErrorReason)(0),                   // 0: tessaly.v1.ErrorReason
-	(RecordState)(0),                   // 1: tessaly.v1.RecordState
-	(ImportOutcome)(0),                 // 2: tessaly.v1.ImportOutcome
-	(*Error)(nil),                      // 3: tessaly.v1.Error
-	(*Account)(nil),                    // 4: tessaly.v1.Account
-	(*Token)(nil),                      // 5: tessaly.v1.Token
-	(*ScopeList)(nil),                  // 6: tessaly.v1.ScopeList
-	(*CreateAccountRequest)(nil),       // 7: tessaly.v1.CreateAccountRequest
-	(*UpdateAccountRequest)(nil),       // 8: tessaly.v1.UpdateAccountRequest
-	(*DeleteAccountRequest)(nil),       // 9: tessaly.v1.DeleteAccountRequest
-	(*RevokeAccountRequest)(nil),       // 10: tessaly.v1.RevokeAccountRequest
-	(*IssueTokenRequest)(nil),          // 11: tessaly.v1.IssueTokenRequest
-	(*RotateTokenRequest)(nil),         // 12: tessaly.v1.RotateTokenRequest
-	(*UpdateTokenRequest)(nil),         // 13: tessaly.v1.UpdateTokenRequest
-	(*DeleteTokenRequest)(nil),         // 14: tessaly.v1.DeleteTokenRequest
-	(*RevokeTokenRequest)(nil),         // 15: tessaly.v1.RevokeTokenRequest
-	(*RevokeAccountTokensRequest)(nil), // 16: tessaly.v1.RevokeAccountTokensRequest
-	(*RevokePrefixRequest)(nil),        // 17: tessaly.v1.RevokePrefixRequest
-	(*WriteResult)(nil),                // 18: tessaly.v1.WriteResult
-	(*ImportedToken)(nil),              // 19: tessaly.v1.ImportedToken
-	(*ImportTokensRequest)(nil),        // 20: tessaly.v1.ImportTokensRequest
-	(*ImportTokensResponse)(nil),       // 21: tessaly.v1.ImportTokensResponse
-	(*ImportStep)(nil),                 // 22: tessaly.v1.ImportStep
-	(*ImportStepResult)(nil),           // 23: tessaly.v1.ImportStepResult
-	(*Operation)(nil),                  // 24: tessaly.v1.Operation
-	(*BatchWriteRequest)(nil),          // 25: tessaly.v1.BatchWriteRequest
-	(*WriteStreamRequest)(nil),         // 26: tessaly.v1.WriteStreamRequest
-	(*WriteCall)(nil),                  // 27: tessaly.v1.WriteCall
-	(*WriteStreamResponse)(nil),        // 28: tessaly.v1.WriteStreamResponse
-	(*WriteReply)(nil),                 // 29: tessaly.v1.WriteReply
-	(*BatchWriteResponse)(nil),         // 30: tessaly.v1.BatchWriteResponse
-	(*KeyRange)(nil),                   // 31: tessaly.v1.KeyRange
-	(*GetAccountRequest)(nil),          // 32: tessaly.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),        // 33: tessaly.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 34: tessaly.v1.ListAccountsResponse
-	(*GetTokenRequest)(nil),            // 35: tessaly.v1.GetTokenRequest
-	(*ListTokensRequest)(nil),          // 36: tessaly.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 37: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
+	(ErrorReason)(0),                    // 0: tessaly.v1.ErrorReason
+	(RecordState)(0),                    // 1: tessaly.v1.RecordState
+	(ImportOutcome)(0),                  // 2: tessaly.v1.ImportOutcome
+	(*Error)(nil),                       // 3: tessaly.v1.Error
+	(*Account)(nil),                     // 4: tessaly.v1.Account
+	(*Token)(nil),                       // 5: tessaly.v1.Token
+	(*FederationRule)(nil),              // 6: tessaly.v1.FederationRule
+	(*ClaimCondition)(nil),              // 7: tessaly.v1.ClaimCondition
+	(*CreateFederationRuleRequest)(nil), // 8: tessaly.v1.CreateFederationRuleRequest
+	(*RevokeFederationRuleRequest)(nil), // 9: tessaly.v1.RevokeFederationRuleRequest
+	(*ListFederationRulesRequest)(nil),  // 10: tessaly.v1.ListFederationRulesRequest
+	(*ListFederationRulesResponse)(nil), // 11: tessaly.v1.ListFederationRulesResponse
+	(*FederationRuleRecord)(nil),        // 12: tessaly.v1.FederationRuleRecord
+	(*ScopeList)(nil),                   // 13: tessaly.v1.ScopeList
+	(*CreateAccountRequest)(nil),        // 14: tessaly.v1.CreateAccountRequest
+	(*UpdateAccountRequest)(nil),        // 15: tessaly.v1.UpdateAccountRequest
+	(*DeleteAccountRequest)(nil),        // 16: tessaly.v1.DeleteAccountRequest
+	(*RevokeAccountRequest)(nil),        // 17: tessaly.v1.RevokeAccountRequest
+	(*IssueTokenRequest)(nil),           // 18: tessaly.v1.IssueTokenRequest
+	(*RotateTokenRequest)(nil),          // 19: tessaly.v1.RotateTokenRequest
+	(*UpdateTokenRequest)(nil),          // 20: tessaly.v1.UpdateTokenRequest
+	(*DeleteTokenRequest)(nil),          // 21: tessaly.v1.DeleteTokenRequest
+	(*RevokeTokenRequest)(nil),          // 22: tessaly.v1.RevokeTokenRequest
+	(*RevokeAccountTokensRequest)(nil),  // 23: tessaly.v1.RevokeAccountTokensRequest
+	(*RevokePrefixRequest)(nil),         // 24: tessaly.v1.RevokePrefixRequest
+	(*WriteResult)(nil),                 // 25: tessaly.v1.WriteResult
+	(*ImportedToken)(nil),               // 26: tessaly.v1.ImportedToken
+	(*ImportTokensRequest)(nil),         // 27: tessaly.v1.ImportTokensRequest
+	(*ImportTokensResponse)(nil),        // 28: tessaly.v1.ImportTokensResponse
+	(*ImportStep)(nil),                  // 29: tessaly.v1.ImportStep
+	(*ImportStepResult)(nil),            // 30: tessaly.v1.ImportStepResult
+	(*Operation)(nil),                   // 31: tessaly.v1.Operation
+	(*BatchWriteRequest)(nil),           // 32: tessaly.v1.BatchWriteRequest
+	(*WriteStreamRequest)(nil),          // 33: tessaly.v1.WriteStreamRequest
+	(*WriteCall)(nil),                   // 34: tessaly.v1.WriteCall
+	(*WriteStreamResponse)(nil),         // 35: tessaly.v1.WriteStreamResponse
+	(*WriteReply)(nil),                  // 36: tessaly.v1.WriteReply
+	(*BatchWriteResponse)(nil),          // 37: tessaly.v1.BatchWriteResponse
+	(*KeyRange)(nil),                    // 38: tessaly.v1.KeyRange
+	(*GetAccountRequest)(nil),           // 39: tessaly.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),         // 40: tessaly.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),        // 41: tessaly.v1.ListAccountsResponse
+	(*GetTokenRequest)(nil),             // 42: tessaly.v1.GetTokenRequest
+	(*ListTokensRequest)(nil),           // 43: tessaly.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),          // 44: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),       // 45: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 46: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	38, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	38, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	45, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	45, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	38, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	38, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	39, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
-	6,  // 8: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	39, // 9: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	6,  // 10: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
-	39, // 11: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	38, // 12: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
-	3,  // 13: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
-	2,  // 14: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	23, // 15: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
-	38, // 16: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	6,  // 17: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
-	19, // 18: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	18, // 19: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	19, // 20: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	7,  // 21: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	8,  // 22: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	9,  // 23: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	10, // 24: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	11, // 25: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	12, // 26: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	13, // 27: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	14, // 28: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	15, // 29: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	16, // 30: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 31: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	22, // 32: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	24, // 33: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	27, // 34: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	24, // 35: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	29, // 36: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	18, // 37: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	18, // 38: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	31, // 39: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	4,  // 40: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	5,  // 41: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	7,  // 42: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	8,  // 43: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	9,  // 44: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	10, // 45: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	11, // 46: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	12, // 47: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	13, // 48: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	14, // 49: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	15, // 50: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	16, // 51: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	17, // 52: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	25, // 53: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	20, // 54: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	26, // 55: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	32, // 56: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	33, // 57: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	35, // 58: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	36, // 59: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	18, // 60: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 61: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	18, // 62: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	18, // 63: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	18, // 64: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	18, // 65: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	18, // 66: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	18, // 67: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	18, // 68: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	18, // 69: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	18, // 70: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	30, // 71: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	21, // 72: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	28, // 73: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 74: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	34, // 75: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 76: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	37, // 77: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	60, // [60:78] is the sub-list for method output_type
-	42, // [42:60] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	45, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	45, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	46, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
+	7,  // 8: tessaly.v1.FederationRule.claims:type_name -> tessaly.v1.ClaimCondition
+	6,  // 9: tessaly.v1.CreateFederationRuleRequest.rule:type_name -> tessaly.v1.FederationRule
+	12, // 10: tessaly.v1.ListFederationRulesResponse.rules:type_name -> tessaly.v1.FederationRuleRecord
+	6,  // 11: tessaly.v1.FederationRuleRecord.rule:type_name -> tessaly.v1.FederationRule
+	1,  // 12: tessaly.v1.FederationRuleRecord.state:type_name -> tessaly.v1.RecordState
+	45, // 13: tessaly.v1.FederationRuleRecord.create_time:type_name -> google.protobuf.Timestamp
+	13, // 14: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
+	46, // 15: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	13, // 16: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
+	6,  // 17: tessaly.v1.IssueTokenRequest.federation_rule:type_name -> tessaly.v1.FederationRule
+	46, // 18: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	45, // 19: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 20: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
+	2,  // 21: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
+	30, // 22: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	45, // 23: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	13, // 24: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
+	26, // 25: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	25, // 26: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	26, // 27: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	14, // 28: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	15, // 29: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	16, // 30: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	17, // 31: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	18, // 32: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	19, // 33: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	20, // 34: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	21, // 35: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	22, // 36: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	23, // 37: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	24, // 38: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	29, // 39: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	31, // 40: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	34, // 41: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	31, // 42: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	36, // 43: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	25, // 44: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	25, // 45: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	38, // 46: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 47: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	5,  // 48: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	14, // 49: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	15, // 50: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	16, // 51: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	17, // 52: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	18, // 53: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	19, // 54: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	20, // 55: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	21, // 56: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	22, // 57: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	23, // 58: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	24, // 59: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	32, // 60: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	27, // 61: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	33, // 62: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	39, // 63: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	40, // 64: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	42, // 65: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	43, // 66: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	8,  // 67: tessaly.v1.RegistryService.CreateFederationRule:input_type -> tessaly.v1.CreateFederationRuleRequest
+	10, // 68: tessaly.v1.RegistryService.ListFederationRules:input_type -> tessaly.v1.ListFederationRulesRequest
+	9,  // 69: tessaly.v1.RegistryService.RevokeFederationRule:input_type -> tessaly.v1.RevokeFederationRuleRequest
+	25, // 70: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	25, // 71: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	25, // 72: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	25, // 73: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	25, // 74: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	25, // 75: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	25, // 76: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	25, // 77: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	25, // 78: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	25, // 79: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	25, // 80: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	37, // 81: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	28, // 82: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	35, // 83: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 84: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	41, // 85: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 86: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	44, // 87: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	25, // 88: tessaly.v1.RegistryService.CreateFederationRule:output_type -> tessaly.v1.WriteResult
+	11, // 89: tessaly.v1.RegistryService.ListFederationRules:output_type -> tessaly.v1.ListFederationRulesResponse
+	25, // 90: tessaly.v1.RegistryService.RevokeFederationRule:output_type -> tessaly.v1.WriteResult
+	70, // [70:91] is the sub-list for method output_type
+	49, // [49:70] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -3372,12 +3997,12 @@ func file_api_tessaly_v1_registry_proto_init() {
 		return
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[21].OneofWrappers = []any{
+	file_api_tessaly_v1_registry_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[28].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_UpdateAccount)(nil),
 		(*Operation_DeleteAccount)(nil),
@@ -3397,7 +4022,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

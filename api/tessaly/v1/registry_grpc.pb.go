@@ -19,24 +19,27 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RegistryService_CreateAccount_FullMethodName       = "/tessaly.v1.RegistryService/CreateAccount"
-	RegistryService_UpdateAccount_FullMethodName       = "/tessaly.v1.RegistryService/UpdateAccount"
-	RegistryService_DeleteAccount_FullMethodName       = "/tessaly.v1.RegistryService/DeleteAccount"
-	RegistryService_RevokeAccount_FullMethodName       = "/tessaly.v1.RegistryService/RevokeAccount"
-	RegistryService_IssueToken_FullMethodName          = "/tessaly.v1.RegistryService/IssueToken"
-	RegistryService_RotateToken_FullMethodName         = "/tessaly.v1.RegistryService/RotateToken"
-	RegistryService_UpdateToken_FullMethodName         = "/tessaly.v1.RegistryService/UpdateToken"
-	RegistryService_DeleteToken_FullMethodName         = "/tessaly.v1.RegistryService/DeleteToken"
-	RegistryService_RevokeToken_FullMethodName         = "/tessaly.v1.RegistryService/RevokeToken"
-	RegistryService_RevokeAccountTokens_FullMethodName = "/tessaly.v1.RegistryService/RevokeAccountTokens"
-	RegistryService_RevokePrefix_FullMethodName        = "/tessaly.v1.RegistryService/RevokePrefix"
-	RegistryService_BatchWrite_FullMethodName          = "/tessaly.v1.RegistryService/BatchWrite"
-	RegistryService_ImportTokens_FullMethodName        = "/tessaly.v1.RegistryService/ImportTokens"
-	RegistryService_WriteStream_FullMethodName         = "/tessaly.v1.RegistryService/WriteStream"
-	RegistryService_GetAccount_FullMethodName          = "/tessaly.v1.RegistryService/GetAccount"
-	RegistryService_ListAccounts_FullMethodName        = "/tessaly.v1.RegistryService/ListAccounts"
-	RegistryService_GetToken_FullMethodName            = "/tessaly.v1.RegistryService/GetToken"
-	RegistryService_ListTokens_FullMethodName          = "/tessaly.v1.RegistryService/ListTokens"
+	RegistryService_CreateAccount_FullMethodName        = "/tessaly.v1.RegistryService/CreateAccount"
+	RegistryService_UpdateAccount_FullMethodName        = "/tessaly.v1.RegistryService/UpdateAccount"
+	RegistryService_DeleteAccount_FullMethodName        = "/tessaly.v1.RegistryService/DeleteAccount"
+	RegistryService_RevokeAccount_FullMethodName        = "/tessaly.v1.RegistryService/RevokeAccount"
+	RegistryService_IssueToken_FullMethodName           = "/tessaly.v1.RegistryService/IssueToken"
+	RegistryService_RotateToken_FullMethodName          = "/tessaly.v1.RegistryService/RotateToken"
+	RegistryService_UpdateToken_FullMethodName          = "/tessaly.v1.RegistryService/UpdateToken"
+	RegistryService_DeleteToken_FullMethodName          = "/tessaly.v1.RegistryService/DeleteToken"
+	RegistryService_RevokeToken_FullMethodName          = "/tessaly.v1.RegistryService/RevokeToken"
+	RegistryService_RevokeAccountTokens_FullMethodName  = "/tessaly.v1.RegistryService/RevokeAccountTokens"
+	RegistryService_RevokePrefix_FullMethodName         = "/tessaly.v1.RegistryService/RevokePrefix"
+	RegistryService_BatchWrite_FullMethodName           = "/tessaly.v1.RegistryService/BatchWrite"
+	RegistryService_ImportTokens_FullMethodName         = "/tessaly.v1.RegistryService/ImportTokens"
+	RegistryService_WriteStream_FullMethodName          = "/tessaly.v1.RegistryService/WriteStream"
+	RegistryService_GetAccount_FullMethodName           = "/tessaly.v1.RegistryService/GetAccount"
+	RegistryService_ListAccounts_FullMethodName         = "/tessaly.v1.RegistryService/ListAccounts"
+	RegistryService_GetToken_FullMethodName             = "/tessaly.v1.RegistryService/GetToken"
+	RegistryService_ListTokens_FullMethodName           = "/tessaly.v1.RegistryService/ListTokens"
+	RegistryService_CreateFederationRule_FullMethodName = "/tessaly.v1.RegistryService/CreateFederationRule"
+	RegistryService_ListFederationRules_FullMethodName  = "/tessaly.v1.RegistryService/ListFederationRules"
+	RegistryService_RevokeFederationRule_FullMethodName = "/tessaly.v1.RegistryService/RevokeFederationRule"
 )
 
 // RegistryServiceClient is the client API for RegistryService service.
@@ -85,6 +88,12 @@ type RegistryServiceClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	GetToken(ctx context.Context, in *GetTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
+	CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// ListFederationRules omits the rules that were revoked by name or ID.
+	ListFederationRules(ctx context.Context, in *ListFederationRulesRequest, opts ...grpc.CallOption) (*ListFederationRulesResponse, error)
+	// RevokeFederationRule permanently revokes a rule and every token that was obtained with it.
+	RevokeFederationRule(ctx context.Context, in *RevokeFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
 }
 
 type registryServiceClient struct {
@@ -278,6 +287,36 @@ func (c *registryServiceClient) ListTokens(ctx context.Context, in *ListTokensRe
 	return out, nil
 }
 
+func (c *registryServiceClient) CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, RegistryService_CreateFederationRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registryServiceClient) ListFederationRules(ctx context.Context, in *ListFederationRulesRequest, opts ...grpc.CallOption) (*ListFederationRulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListFederationRulesResponse)
+	err := c.cc.Invoke(ctx, RegistryService_ListFederationRules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registryServiceClient) RevokeFederationRule(ctx context.Context, in *RevokeFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, RegistryService_RevokeFederationRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RegistryServiceServer is the server API for RegistryService service.
 // All implementations must embed UnimplementedRegistryServiceServer
 // for forward compatibility.
@@ -324,6 +363,12 @@ type RegistryServiceServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	GetToken(context.Context, *GetTokenRequest) (*Token, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
+	CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error)
+	// ListFederationRules omits the rules that were revoked by name or ID.
+	ListFederationRules(context.Context, *ListFederationRulesRequest) (*ListFederationRulesResponse, error)
+	// RevokeFederationRule permanently revokes a rule and every token that was obtained with it.
+	RevokeFederationRule(context.Context, *RevokeFederationRuleRequest) (*WriteResult, error)
 	mustEmbedUnimplementedRegistryServiceServer()
 }
 
@@ -387,6 +432,15 @@ func (UnimplementedRegistryServiceServer) GetToken(context.Context, *GetTokenReq
 }
 func (UnimplementedRegistryServiceServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedRegistryServiceServer) CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateFederationRule not implemented")
+}
+func (UnimplementedRegistryServiceServer) ListFederationRules(context.Context, *ListFederationRulesRequest) (*ListFederationRulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFederationRules not implemented")
+}
+func (UnimplementedRegistryServiceServer) RevokeFederationRule(context.Context, *RevokeFederationRuleRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeFederationRule not implemented")
 }
 func (UnimplementedRegistryServiceServer) mustEmbedUnimplementedRegistryServiceServer() {}
 func (UnimplementedRegistryServiceServer) testEmbeddedByValue()                         {}
@@ -722,6 +776,60 @@ func _RegistryService_ListTokens_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RegistryService_CreateFederationRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateFederationRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).CreateFederationRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_CreateFederationRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).CreateFederationRule(ctx, req.(*CreateFederationRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RegistryService_ListFederationRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListFederationRulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).ListFederationRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_ListFederationRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).ListFederationRules(ctx, req.(*ListFederationRulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RegistryService_RevokeFederationRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeFederationRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).RevokeFederationRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_RevokeFederationRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).RevokeFederationRule(ctx, req.(*RevokeFederationRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RegistryService_ServiceDesc is the grpc.ServiceDesc for RegistryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -796,6 +904,18 @@ var RegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTokens",
 			Handler:    _RegistryService_ListTokens_Handler,
+		},
+		{
+			MethodName: "CreateFederationRule",
+			Handler:    _RegistryService_CreateFederationRule_Handler,
+		},
+		{
+			MethodName: "ListFederationRules",
+			Handler:    _RegistryService_ListFederationRules_Handler,
+		},
+		{
+			MethodName: "RevokeFederationRule",
+			Handler:    _RegistryService_RevokeFederationRule_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

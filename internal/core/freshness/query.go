@@ -10,7 +10,7 @@ const (
 )
 
 // Dependencies lists the keys that a query read, those of absent rows included.
-type Dependencies [4]Key
+type Dependencies [6]Key
 
 // Query is a read that must not return stale state. Its methods must not block or call the Holder.
 type Query[Change any] interface {

@@ -636,8 +636,16 @@ type TokenRow struct {
 	Imported bool `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
 	// The lifetime that the issuance or rotation requested, or zero if that is unknown.
 	LifetimeSeconds uint32 `protobuf:"varint,9,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No check accepts the token.
+	ClientSecret bool `protobuf:"varint,10,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
+	// An encoded tessaly.v1.FederationRule, if the row is that of a rule. No secret has its ID.
+	FederationRule []byte `protobuf:"bytes,11,opt,name=federation_rule,json=federationRule,proto3" json:"federation_rule,omitempty"`
+	// The IDs of the parent's ancestors and then of the parent. The token is valid only while all exist and none is revoked.
+	AncestorIds [][]byte `protobuf:"bytes,12,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// The created sequence of the oldest ancestor other than a federation rule, or zero.
+	AncestorSequence uint64 `protobuf:"varint,13,opt,name=ancestor_sequence,json=ancestorSequence,proto3" json:"ancestor_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenRow) Reset() {
@@ -729,6 +737,34 @@ func (x *TokenRow) GetImported() bool {
 func (x *TokenRow) GetLifetimeSeconds() uint32 {
 	if x != nil {
 		return x.LifetimeSeconds
+	}
+	return 0
+}
+
+func (x *TokenRow) GetClientSecret() bool {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return false
+}
+
+func (x *TokenRow) GetFederationRule() []byte {
+	if x != nil {
+		return x.FederationRule
+	}
+	return nil
+}
+
+func (x *TokenRow) GetAncestorIds() [][]byte {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *TokenRow) GetAncestorSequence() uint64 {
+	if x != nil {
+		return x.AncestorSequence
 	}
 	return 0
 }
@@ -1940,7 +1976,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x12\x1f\n" +
 	"\vupdate_time\x18\a \x01(\x03R\n" +
-	"updateTime\"\xda\x02\n" +
+	"updateTime\"\xf8\x03\n" +
 	"\bTokenRow\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x02 \x03(\tR\taudiences\x124\n" +
@@ -1951,7 +1987,12 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"createTime\x123\n" +
 	"\x16write_bytes_per_minute\x18\a \x01(\x04R\x13writeBytesPerMinute\x12\x1a\n" +
 	"\bimported\x18\b \x01(\bR\bimported\x12)\n" +
-	"\x10lifetime_seconds\x18\t \x01(\rR\x0flifetimeSeconds\"\x95\x01\n" +
+	"\x10lifetime_seconds\x18\t \x01(\rR\x0flifetimeSeconds\x12#\n" +
+	"\rclient_secret\x18\n" +
+	" \x01(\bR\fclientSecret\x12'\n" +
+	"\x0ffederation_rule\x18\v \x01(\fR\x0efederationRule\x12!\n" +
+	"\fancestor_ids\x18\f \x03(\fR\vancestorIds\x12+\n" +
+	"\x11ancestor_sequence\x18\r \x01(\x04R\x10ancestorSequence\"\x95\x01\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +

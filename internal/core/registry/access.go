@@ -42,6 +42,7 @@ func parseReservedScope(scope string) (permission Permission, prefix string, ok 
 // Access is what a principal may do. The zero value allows nothing. It is immutable.
 type Access struct {
 	principalName string
+	credentialID  string
 	isOperator    bool
 	coversAll     [permissionCount]bool
 	prefixes      [permissionCount][]string
@@ -49,7 +50,7 @@ type Access struct {
 
 // NewAccess returns the access of a principal. An operator has every permission on every name.
 func NewAccess(principal *nodepb.Principal) Access {
-	access := Access{principalName: principal.GetName(), isOperator: principal.GetOperator()}
+	access := Access{principalName: principal.GetName(), credentialID: principal.GetCredentialId(), isOperator: principal.GetOperator()}
 	for _, scope := range principal.GetScopes() {
 		switch permission, prefix, ok := parseReservedScope(scope); {
 		case !ok:
@@ -64,6 +65,9 @@ func NewAccess(principal *nodepb.Principal) Access {
 
 // GetPrincipalName returns the name of the principal.
 func (a *Access) GetPrincipalName() string { return a.principalName }
+
+// holdsCredential reports whether the principal is a workload that has presented the token or matched the rule with this ID.
+func (a *Access) holdsCredential(idText string) bool { return idText != "" && idText == a.credentialID }
 
 // AllowsAll reports whether the permission covers every name.
 func (a *Access) AllowsAll(permission Permission) bool {

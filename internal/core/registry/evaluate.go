@@ -129,6 +129,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 	if e.err != nil {
 		return Outcome{}, fmt.Errorf("evaluate request: sequence=%d: %w", environment.Sequence, e.err)
 	}
+	confirmRestrictions(request.GetOperations(), outcome.Results)
 	outcome.Mutations, outcome.AdmittedIndexBytes = e.mutations, e.Quota.AdmittedIndexBytes
 	return outcome, nil
 }

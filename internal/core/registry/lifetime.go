@@ -11,7 +11,7 @@ import (
 // CheckNewLifetime rejects a prepared operation whose new token expires more than maxLifetime after now. Zero is no limit.
 func CheckNewLifetime(operation *tessalyv1.Operation, now time.Time, maxLifetime time.Duration) error {
 	idText, _ := getNewTokenID(operation)
-	if idText == "" || maxLifetime == 0 {
+	if idText == "" || maxLifetime == 0 || operation.GetIssueToken().GetFederationRule() != nil {
 		return nil
 	}
 	id, err := ParseTokenID("token_id", idText)

@@ -165,6 +165,12 @@ func prepareIssueToken(request *tessalyv1.IssueTokenRequest, now time.Time) (Pre
 	if rate := request.GetWriteBytesPerMinute(); rate != 0 && !HasReservedScope(request.GetScopes()) {
 		return Prepared{}, newArgumentError("write_bytes_per_minute=%d is set, but the token names no reserved scope", rate)
 	}
+	if err := prepareRestrictions(request); err != nil {
+		return Prepared{}, err
+	}
+	if request.GetFederationRule() != nil {
+		return prepared, prepareFederationRule(request, prepared.Slot)
+	}
 	return prepareNewToken(prepared.Slot, "token_id", &request.TokenId, &request.Ttl, now)
 }
 

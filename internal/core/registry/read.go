@@ -22,6 +22,7 @@ var stateByInvalidReason = map[tessalyv1.InvalidReason]tessalyv1.RecordState{
 	tessalyv1.InvalidReason_INVALID_REASON_REVOKED:          tessalyv1.RecordState_RECORD_STATE_REVOKED,
 	tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DISABLED: tessalyv1.RecordState_RECORD_STATE_DISABLED,
 	tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED:  tessalyv1.RecordState_RECORD_STATE_ACCOUNT_DELETED,
+	tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN:          tessalyv1.RecordState_RECORD_STATE_PARENT_DELETED,
 }
 
 type recordReader struct {
@@ -180,6 +181,10 @@ func (r *recordReader) appendToken(ownerFacts validity.TokenFacts, record *token
 		CreateTime: convertTime(record.row.GetCreateTime()), ExpireTime: timestamppb.New(record.id.Expiry().Time()),
 		RevocationsPerMinute: record.row.GetRevocationsPerMinute(),
 		WriteBytesPerMinute:  record.row.GetWriteBytesPerMinute(), Imported: record.row.GetImported(),
+		ClientSecret: record.row.GetClientSecret(), ParentTokenId: record.row.FormatParentID(),
+	}
+	if rule := new(tessalyv1.FederationRule); record.row.IsFederationRule() && r.decodeRow(record.id[:], record.row.GetFederationRule(), rule) {
+		message.FederationRuleName = rule.GetName()
 	}
 	r.response.Tokens = append(r.response.Tokens, message)
 	if r.request.GetStale() {
@@ -187,15 +192,22 @@ func (r *recordReader) appendToken(ownerFacts validity.TokenFacts, record *token
 	}
 	facts := r.collectTokenFacts(ownerFacts, record)
 	if facts.IsRevoked() {
-		var byID logentry.RevocationRow
-		r.getRow(logentry.IDKey(logentry.KindTokenRevocation, record.id), &byID)
-		message.RevocationSequence = max(byID.GetSequence(), facts.RevokedThrough, facts.Account.RevokedThrough)
+		message.RevocationSequence = max(facts.RevokedThrough, facts.Account.RevokedThrough)
+		for _, id := range append(record.row.ListAncestors(), record.id) {
+			var byID logentry.RevocationRow
+			r.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &byID)
+			message.RevocationSequence = max(message.GetRevocationSequence(), byID.GetSequence())
+		}
 	}
-	if result, _ := validity.Decide(facts, r.request.GetNow()); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
-		message.State = tessalyv1.RecordState_RECORD_STATE_ACTIVE
-	} else {
-		// During a quarantine, the state still shows an operator which revocations have survived.
-		message.State = cmp.Or(stateByInvalidReason[validity.FindInvalidReason(facts, r.request.GetNow())], tessalyv1.RecordState_RECORD_STATE_QUARANTINED)
-	}
+	message.State = ComputeRecordState(facts, r.request.GetNow())
 	return message
+}
+
+// ComputeRecordState returns the state of an existing token or rule at time now, in Unix nanoseconds.
+func ComputeRecordState(facts *validity.TokenFacts, now int64) tessalyv1.RecordState {
+	if result, _ := validity.DecideRecord(facts, now); result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		return tessalyv1.RecordState_RECORD_STATE_ACTIVE
+	}
+	// During a quarantine, the state still shows an operator which revocations have survived.
+	return cmp.Or(stateByInvalidReason[validity.FindInvalidReason(facts, now)], tessalyv1.RecordState_RECORD_STATE_QUARANTINED)
 }

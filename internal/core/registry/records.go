@@ -146,7 +146,11 @@ func (t *transaction) collectOwnerFacts(name string, uid uint64, row *logentry.A
 
 // collectTokenFacts completes the result of collectOwnerFacts for one existing token.
 func (t *transaction) collectTokenFacts(facts validity.TokenFacts, record *tokenRecord) *validity.TokenFacts {
-	facts.Expiry, facts.Exists, facts.CreatedSequence = record.id.Expiry(), true, record.row.GetCreatedSequence()
-	facts.Revoked = t.isIDRevoked(record.id)
+	facts.Expiry, facts.Exists, facts.CreatedSequence = record.id.Expiry(), true, record.row.GetValiditySequence()
+	facts.Revoked, facts.Kind = t.isIDRevoked(record.id), GetTokenKind(record.row)
+	for _, id := range record.row.ListAncestors() {
+		_, exists := t.getValue(logentry.TokenKey(logentry.KindToken, record.account, record.uid, id))
+		facts.AddAncestor(exists, t.isIDRevoked(id))
+	}
 	return &facts
 }

@@ -300,7 +300,8 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
 	target := action.GetRow()
-	if !a.isIssuedTo(record.id, record.uid) {
+	// The vault supplies the row, so a recreated rule could trust any issuer.
+	if !a.isIssuedTo(record.id, record.uid) || target.IsFederationRule() {
 		a.report.TokensSkipped++
 		return
 	}
@@ -312,6 +313,7 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 		Scopes: target.GetScopes(), Audiences: target.GetAudiences(), RevocationsPerMinute: target.GetRevocationsPerMinute(),
 		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(), LifetimeSeconds: target.GetLifetimeSeconds(),
 		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
+		ClientSecret: target.GetClientSecret(), AncestorIds: target.GetAncestorIds(), AncestorSequence: target.GetAncestorSequence(),
 	})
 	if len(action.GetDocument()) > 0 {
 		a.putValue(record.buildKey(logentry.KindTokenDocument), action.GetDocument())

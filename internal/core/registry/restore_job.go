@@ -77,11 +77,13 @@ func ValidatePrincipalName(principal string) error {
 	case kind == "token":
 		_, err := ParseTokenID("principal", name)
 		return err
+	case kind == federationPrincipalKind && strings.Contains(name, ":") && !strings.Contains(name, ","):
+		return nil
 	case (kind == "operator" || kind == "client" || kind == restorePrincipalKind) && name != "":
 		// This catches a list in one value, such as "client:a,client:b".
 		return validateText("principal name", name, MaxPrincipalLength, nameAlphabet)
 	default:
-		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, token:TOKEN_ID or restore:JOB_ID", principal)
+		return newArgumentError("principal=%q, expected operator:NAME, client:NAME, token:TOKEN_ID, federation:RULE:SUBJECT or restore:JOB_ID", principal)
 	}
 }
 

@@ -106,6 +106,9 @@ func validateStep(step *nodepb.RestoreStep) error {
 		return validateStoredDocument(action.GetDocument())
 	case step.GetRestoreToken() != nil:
 		action := step.GetRestoreToken()
+		if err := ValidateAncestors(action.GetRow()); err != nil {
+			return err
+		}
 		if action.GetAccountUid() == 0 || action.GetRow() == nil {
 			return newArgumentError("restore_token: account_uid and row are required")
 		}

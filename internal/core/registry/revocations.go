@@ -34,7 +34,7 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	}
 	marker := e.getMarker(id)
 	if name := marker.GetAccount(); name != "" {
-		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(name)); err != nil {
+		if err := cmp.Or(e.access.requireForToken(PermissionRevoke, name), e.checkNotBlocked(name), e.checkRuleRevoker(id)); err != nil {
 			return effect{}, err
 		}
 	}

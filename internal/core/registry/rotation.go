@@ -12,6 +12,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
+// parentExpiryMargin covers the time until a client computes the replacement's expiry, and the error of its clock.
+const parentExpiryMargin = 2 * time.Second
+
 // PlanReplacement completes a rotation that names neither a ttl nor a new ID, with one of the two. record is the old token's, or
 // nil if that was not found. Whoever generates the new token calls it, because the ID contains the expiry.
 func PlanReplacement(
@@ -48,6 +51,9 @@ func ComputeReplacementLifetime(id token.ID, record *tessalyv1.Token, now time.T
 	// Unlike an issuance, an import has no limit on the lifetime. A token that was not found may have been imported.
 	if record.GetImported() || record == nil && maxLifetime == 0 {
 		lifetime = min(lifetime, defaultLimit)
+	}
+	if parent, err := token.ParseID(record.GetParentTokenId()); err == nil {
+		lifetime = min(lifetime, max(parent.Expiry().Time().Sub(now).Truncate(time.Second)-parentExpiryMargin, time.Second))
 	}
 	return min(lifetime, cmp.Or(maxLifetime, lifetime))
 }

@@ -19,28 +19,51 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err != nil {
 		return effect{}, err
 	}
-	if err := e.checkIssuable(name, account, request.GetScopes()); err != nil {
+	row, err := e.buildTokenRow(request)
+	if err != nil {
+		return effect{}, err
+	}
+	// The holder of a parent is that account's own workload, and gets no reserved scope.
+	if !e.access.holdsCredential(request.GetParentTokenId()) {
+		err = e.checkAdminIssuance(account, request.GetScopes())
+	}
+	if err := cmp.Or(err, e.checkIssuable(name, account)); err != nil {
 		return effect{}, err
 	}
 	if err := checkAccountScopes(name, account.row, request.GetScopes()); err != nil {
 		return effect{}, err
 	}
-	id, err := e.checkNewID(name, "token_id", request.GetTokenId())
+	id, err := e.checkNewID(name, "token_id", request.GetTokenId(), row)
 	if err != nil {
 		return effect{}, err
 	}
 	if err := e.checkNotRepeatedInQuarantine(request, account.row); err != nil {
 		return effect{}, err
 	}
+	record := &tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}
+	if err := e.attachParent(record, request.GetParentTokenId()); err != nil {
+		return effect{}, err
+	}
 	e.checkIssuanceHolds(name, account)
-	row := &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences()}
+	e.createToken(record, e.Sequence, request.GetDocument())
+	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
+}
+
+func (e *evaluator) buildTokenRow(request *tessalyv1.IssueTokenRequest) (row *logentry.TokenRow, err error) {
+	if isRestrictedIssuance(request) && e.UpgradeError != nil {
+		return nil, e.UpgradeError
+	}
+	row = &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences(), ClientSecret: request.GetClientSecret()}
+	if rule := request.GetFederationRule(); rule != nil {
+		row.FederationRule, err = rule.MarshalVT()
+		return row, cmp.Or(e.access.RequireOperator("create a federation rule"), err)
+	}
 	row.LifetimeSeconds = e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
 		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
 	}
-	e.createToken(&tokenRecord{id: id, account: name, uid: account.row.GetUid(), row: row}, e.Sequence, request.GetDocument())
-	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
+	return row, nil
 }
 
 // checkAccountScopes checks that a new token names only scopes of its account.
@@ -53,15 +76,18 @@ func checkAccountScopes(name string, account *logentry.AccountRow, tokenScopes [
 	return nil
 }
 
-// checkIssuable checks that an existing account may receive a token with the given scopes.
-func (e *evaluator) checkIssuable(name string, account *cachedAccount, tokenScopes []string) error {
+// checkAdminIssuance checks that only an operator gets a secret that could become an admin token.
+func (e *evaluator) checkAdminIssuance(account *cachedAccount, tokenScopes []string) error {
 	// The token's scopes count too. Otherwise a caller could remove the account's reserved scope, rotate
 	// an admin token, and hold the new secret when an operator or a restore grants the scope again.
 	if HasReservedScope(account.row.GetScopes()) || HasReservedScope(tokenScopes) {
-		if err := e.access.RequireOperator("issue a token that names a reserved scope, or on an account that has one"); err != nil {
-			return err
-		}
+		return e.access.RequireOperator("issue a token that names a reserved scope, or on an account that has one")
 	}
+	return nil
+}
+
+// checkIssuable checks that an existing account may receive a token.
+func (e *evaluator) checkIssuable(name string, account *cachedAccount) error {
 	if !account.isIssuable {
 		switch facts := e.collectAccountFacts(name, account.row.GetUid(), account.row); {
 		case facts.IsRevoked():
@@ -78,12 +104,12 @@ func (e *evaluator) checkIssuable(name string, account *cachedAccount, tokenScop
 }
 
 // checkNewID checks that an ID is unused and has an allowed expiry.
-func (e *evaluator) checkNewID(account, field, idText string) (token.ID, error) {
+func (e *evaluator) checkNewID(account, field, idText string, row *logentry.TokenRow) (token.ID, error) {
 	id, err := ParseTokenID(field, idText)
 	if err != nil {
 		return id, err
 	}
-	if err := checkLifetime(id, e.getClockTime(), e.Limits.MaxTokenLifetime); err != nil {
+	if err := checkLifetime(id, e.getClockTime(), e.Limits.MaxTokenLifetime); err != nil && !row.IsFederationRule() {
 		return id, err
 	}
 	if e.isAtOrBelowWatermark(id) {
@@ -136,6 +162,9 @@ func (e *evaluator) findTokenForWrite(idText string, expectedRevision uint64) (*
 	if err != nil {
 		return nil, err
 	}
+	if record.row.IsFederationRule() {
+		return nil, newPreconditionError("token_id=%s is a federation rule, which can only be revoked", record.id)
+	}
 	return record, cmp.Or(e.checkNotBlocked(record.account), checkRevision(expectedRevision, record.row.GetRevision()))
 }
 
@@ -175,20 +204,14 @@ func (e *evaluator) replaceToken(old *tokenRecord, request *tessalyv1.RotateToke
 	if len(lostReplacementID) == len(old.id) && token.ID(lostReplacementID).String() == request.GetNewTokenId() {
 		facts.Revoked = false
 	}
-	if result, reason := validity.Decide(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
-		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
-		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the rotation when its quarantine has ended", old.id)
-	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
-		return effect{}, newPreconditionError("token_id=%s is not valid: reason=%s", old.id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
-	}
-	if facts.IsExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
-		return effect{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s may have expired: the zones' clocks disagree by %s", old.id, e.ClockUncertainty)
-	}
-	if err := e.checkIssuable(old.account, account, old.row.GetScopes()); err != nil {
+	if err := e.requireValid(old.id, facts); err != nil {
 		return effect{}, err
 	}
-	id, err := e.checkNewID(old.account, "new_token_id", request.GetNewTokenId())
-	if err != nil {
+	if err := cmp.Or(e.checkAdminIssuance(account, old.row.GetScopes()), e.checkIssuable(old.account, account)); err != nil {
+		return effect{}, err
+	}
+	id, err := e.checkNewID(old.account, "new_token_id", request.GetNewTokenId(), old.row)
+	if err := cmp.Or(err, checkParentExpiry(id, old.row)); err != nil {
 		return effect{}, err
 	}
 	if e.isExpired(id) {
@@ -199,6 +222,20 @@ func (e *evaluator) replaceToken(old *tokenRecord, request *tessalyv1.RotateToke
 	old.row.Imported, old.row.LifetimeSeconds = false, e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
+}
+
+// requireValid checks the token from which a write derives another.
+func (e *evaluator) requireValid(id token.ID, facts *validity.TokenFacts) error {
+	if result, reason := validity.DecideRecord(facts, e.getEarliestTime().UnixNano()); result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+		// A rejection would be wrong if an absent store or vault copy has an earlier attempt, whose revocation it sends when it returns.
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s predates a recovery; repeat the write when its quarantine has ended", id)
+	} else if result != tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		return newPreconditionError("token_id=%s is not valid: reason=%s", id, strings.TrimPrefix(reason.String(), "INVALID_REASON_"))
+	}
+	if facts.IsExpired(e.getClockTime().Add(e.ClockUncertainty).UnixNano()) {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "token_id=%s may have expired: the zones' clocks disagree by %s", id, e.ClockUncertainty)
+	}
+	return nil
 }
 
 func (e *evaluator) updateToken(request *tessalyv1.UpdateTokenRequest) (effect, error) {

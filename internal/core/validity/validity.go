@@ -20,6 +20,19 @@ func IsReservedScope(scope string) bool { return strings.HasPrefix(scope, Reserv
 // revocation of its account's name or of a prefix covers it, whenever that was committed.
 const ImportedSequence = 1
 
+// Kind says what the row of a token stands for.
+type Kind uint8
+
+// A check accepts only KindAccessToken. The other kinds are parents of such tokens.
+const (
+	KindAccessToken Kind = iota
+	KindClientSecret
+	KindFederationRule
+)
+
+// MaxAncestorCount allows a token that was obtained with a client secret or a federation rule to be exchanged once.
+const MaxAncestorCount = 2
+
 // AccountFacts is the state that decides whether one account UID is usable.
 type AccountFacts struct {
 	// Exists is true if the account row of the name has this UID.
@@ -42,12 +55,22 @@ type TokenFacts struct {
 	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
 	Exists bool
 	// Revoked is true if a revocation names the token's ID.
-	Revoked         bool
+	Revoked bool
+	Kind    Kind
+	// AncestorRevoked and AncestorDeleted are set by AddAncestor.
+	AncestorRevoked, AncestorDeleted bool
+	// CreatedSequence is the result of logentry.TokenRow.GetValiditySequence.
 	CreatedSequence uint64
 	// RevokedThrough is the highest sequence among the token revocations of the account's name and of
 	// its prefixes, or zero.
 	RevokedThrough uint64
 	Account        AccountFacts
+}
+
+// AddAncestor takes the facts of an ancestor's ID. All its other facts follow from the token's own: it has the same
+// account, expires no earlier, and is not older than CreatedSequence.
+func (f *TokenFacts) AddAncestor(exists, isRevoked bool) {
+	f.AncestorDeleted, f.AncestorRevoked = f.AncestorDeleted || !exists, f.AncestorRevoked || isRevoked
 }
 
 // SetRevokedThrough combines the revocation of an account's tokens with those of its name's prefixes. prefixLengths
@@ -61,13 +84,22 @@ func (f *TokenFacts) SetRevokedThrough(nameSequence uint64, nameLength int, pref
 	}
 }
 
-// Decide applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
+// Decide returns the result of a check, which is that of DecideRecord except that only an access token is valid.
+func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+	result, reason := DecideRecord(facts, now)
+	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID && facts.Kind != KindAccessToken {
+		return tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_CLIENT_SECRET
+	}
+	return result, reason
+}
+
+// DecideRecord applies the validity rule at time now, in Unix nanoseconds: the records allow the token and
 // no revocation matches. Expiry is tested first, so that the sweep changes no answer.
 //
 // In a quarantined shard the result is unavailable for every unexpired token that is not known to be
 // newer than the recovery, because its revocation, or its issuance, may have been lost. Nor is a newer token of an older
 // account valid: the account's disable, or the revocation of an ID whose issuance was then repeated, may have been lost.
-func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
+func DecideRecord(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
 	reason := FindInvalidReason(facts, now)
 	switch {
 	case facts.QuarantinedThrough != 0 && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED &&
@@ -105,7 +137,11 @@ func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequenc
 func (f *TokenFacts) IsRevoked() bool {
 	// A token is newer than its account, so an account revocation that is newer than the token covers it even if
 	// the account row is gone.
-	return f.Revoked || f.CreatedSequence <= max(f.RevokedThrough, f.Account.RevokedThrough) || f.Account.IsRevoked()
+	if f.Revoked || f.AncestorRevoked || f.CreatedSequence <= f.Account.RevokedThrough || f.Account.IsRevoked() {
+		return true
+	}
+	// A rule has no secret that could leak, and lets its workload replace the revoked tokens.
+	return f.CreatedSequence <= f.RevokedThrough && f.Kind != KindFederationRule
 }
 
 // FindInvalidReason returns why the rows make the token invalid, or the unspecified reason if they do not.
@@ -119,6 +155,8 @@ func FindInvalidReason(facts *TokenFacts, now int64) tessalyv1.InvalidReason {
 		return tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
 	case facts.IsRevoked():
 		return tessalyv1.InvalidReason_INVALID_REASON_REVOKED
+	case facts.AncestorDeleted:
+		return tessalyv1.InvalidReason_INVALID_REASON_UNKNOWN
 	case !facts.Account.Exists:
 		return tessalyv1.InvalidReason_INVALID_REASON_ACCOUNT_DELETED
 	case facts.Account.Disabled:

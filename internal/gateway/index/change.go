@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -26,6 +28,10 @@ type Change struct {
 	watermark token.Expiry
 	epoch     uint64
 	aliasID   token.ID
+	lineage   Lineage
+	// ruleRow is the encoded row of a federation rule, and rule its definition.
+	ruleRow []byte
+	rule    *tessalyv1.FederationRule
 }
 
 // DecodeMutation decodes a mutation of the validity stream.
@@ -60,7 +66,12 @@ func (c *Change) DecodeRow(encodedKey, value []byte) error {
 		err = row.UnmarshalVTUnsafe(value)
 		c.scopes, c.audiences = row.GetScopes(), row.GetAudiences()
 		c.limits = registry.RateLimits{RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute()}
-		c.sequence = row.GetCreatedSequence()
+		c.sequence = row.GetValiditySequence()
+		err = cmp.Or(err, c.lineage.decodeRow(&row))
+		if row.IsFederationRule() {
+			c.ruleRow, c.rule = value, new(tessalyv1.FederationRule)
+			err = cmp.Or(err, c.rule.UnmarshalVTUnsafe(row.GetFederationRule()))
+		}
 	case logentry.KindAccount:
 		row := logentry.AccountRow{Scopes: c.scopes}
 		err = row.UnmarshalVTUnsafe(value)

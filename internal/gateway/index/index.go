@@ -33,6 +33,7 @@ type Index struct {
 	aliases    aliasTable
 	accounts   accountTable
 	profiles   profileTable
+	rules      ruleTable
 	listSearch listSearch
 
 	watermark          token.Expiry
@@ -70,6 +71,7 @@ func (x *Index) Free() {
 	x.aliases.free()
 	x.accounts.free()
 	x.profiles.free()
+	x.rules = ruleTable{}
 }
 
 // GetEpoch returns the epoch of the shard's latest recovery, or zero.
@@ -81,11 +83,12 @@ type Record struct {
 	Facts       validity.TokenFacts
 	AccountName []byte
 	AccountUID  uint64
-	// The lists and limits may be empty if a revocation covers the token.
+	// The remaining fields, and the facts of the kind and the ancestors, may be empty if a revocation covers the token.
 	AccountScopes []string
 	TokenScopes   []string
 	Audiences     []string
 	Limits        registry.RateLimits
+	Lineage       Lineage
 }
 
 // Lookup fills record with everything that decides the token's validity, and returns the keys it read.
@@ -115,6 +118,10 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 	if entry.profile != 0 {
 		record.TokenScopes, record.Audiences = x.profiles.readLists(&tokenProfile, storage)
 		record.Limits = readLimits(&tokenProfile)
+		if header := tokenProfile.readUvarint(); header != 0 {
+			record.Lineage.readVarints(header, &tokenProfile)
+			x.collectLineageFacts(&record.Lineage, facts, dependencies[4:])
+		}
 	}
 	dependencies[2] = freshness.Key(account.nameHash)
 	return dependencies
@@ -190,6 +197,7 @@ func (x *Index) applyToken(change *Change) {
 	var existed bool
 	if change.isDelete {
 		previous, existed = x.tokens.clearFlag(change.key.TokenID, flagExists)
+		x.rules.remove(change.key.TokenID)
 	} else {
 		var entry *tokenEntry
 		entry, existed = x.tokens.setFlag(change.key.TokenID, flagExists)
@@ -209,7 +217,10 @@ func (x *Index) fillToken(entry *tokenEntry, change *Change) {
 	// A snapshot has whole entries, so no import is about to delete one of its tokens' revocations.
 	isRevokedInSnapshot := !change.isFromLog && entry.flags&flagRevoked != 0
 	if entry.profile = 0; !isRevokedInSnapshot && !x.isRevoked(entry, change.key.Name) {
-		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits)
+		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits, change.lineage)
+	}
+	if change.rule != nil {
+		x.rules.add(change.key.TokenID, change.ruleRow, change.rule)
 	}
 	account.tokenCount++
 	x.tokenCount++
@@ -238,7 +249,7 @@ func (x *Index) applyAccount(change *Change) {
 		_, entry := x.accounts.findOrAdd(change.key.Name, change.uid)
 		entry.exists, entry.disabled, entry.createdSequence = true, change.disabled, change.sequence
 		if !entry.getFacts().IsRevoked() {
-			entry.profile = x.profiles.acquire(change.scopes, nil, registry.RateLimits{})
+			entry.profile = x.profiles.acquire(change.scopes, nil, registry.RateLimits{}, Lineage{})
 		}
 		x.accountCount++
 	}
@@ -273,7 +284,7 @@ func (x *Index) GetChargedBytes() int { return x.computeFootprint().chargedBytes
 
 func (x *Index) computeFootprint() footprint {
 	tokenBytes := x.tokens.computeSize() + x.aliases.computeSize()
-	return footprint{tokenBytes, tokenBytes}.add(x.accounts.computeFootprint()).add(x.profiles.computeFootprint())
+	return footprint{tokenBytes, tokenBytes}.add(x.accounts.computeFootprint()).add(x.profiles.computeFootprint()).add(x.rules.computeFootprint())
 }
 
 // ComputeStatistics returns the current size.

@@ -12,8 +12,8 @@ import (
 // profileReference is the first cell of a profile, which is the part of a token or account that records can share. Zero
 // is the empty profile, which is not counted.
 //
-// A profile is a profileHeader and a body of varints: the scope count, the audience count, a symbol for each, and the
-// limits. The body omits its trailing zeros, so nine scopes of the shard's first 16,383 symbols fit in one cell.
+// A profile is a profileHeader and a body of varints: the scope count, the audience count, a symbol for each, the
+// limits and the lineage. The body omits its trailing zeros, so nine scopes of the shard's first 16,383 symbols fit in one cell.
 type profileReference uint32
 
 type profileHeader struct {
@@ -56,8 +56,8 @@ func (t *profileTable) readBody(reference uint32) []byte {
 func trimZeros(body []byte) []byte { return bytes.TrimRight(body, "\x00") }
 
 // acquire returns a counted reference to the profile. It copies what it keeps.
-func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateLimits) profileReference {
-	if len(scopes) == 0 && len(audiences) == 0 && limits == (registry.RateLimits{}) {
+func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateLimits, lineage Lineage) profileReference {
+	if len(scopes) == 0 && len(audiences) == 0 && limits == (registry.RateLimits{}) && lineage == (Lineage{}) {
 		return 0
 	}
 	var header [profileHeaderSize]byte
@@ -67,7 +67,8 @@ func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateL
 			encoded = binary.AppendUvarint(encoded, uint64(t.symbols.findOrAdd(text)))
 		}
 	}
-	t.encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
+	t.encoded = lineage.appendVarints(encoded)
 	body := trimZeros(t.encoded[profileHeaderSize:])
 	hash := maphash.Bytes(t.seed, body)
 	reference := t.chains.getFirst(hash)

@@ -37,13 +37,13 @@ func TestProfilesMatchModel(t *testing.T) {
 						{}, {RevocationsPerMinute: 128}, {WriteBytesPerMinute: 1 << 32}, {RevocationsPerMinute: math.MaxUint32, WriteBytesPerMinute: math.MaxUint64},
 					}).Draw(t, "limits"),
 				}
-				profiles, references = append(profiles, added), append(references, table.acquire(added.scopes, added.audiences, added.limits))
+				profiles, references = append(profiles, added), append(references, table.acquire(added.scopes, added.audiences, added.limits, Lineage{}))
 			},
 			"share": func(t *rapid.T) {
 				if len(profiles) > 0 {
 					index := rapid.IntRange(0, len(profiles)-1).Draw(t, "index")
 					shared := profiles[index]
-					require.Equal(t, references[index], table.acquire(shared.scopes, shared.audiences, shared.limits))
+					require.Equal(t, references[index], table.acquire(shared.scopes, shared.audiences, shared.limits, Lineage{}))
 					profiles, references = append(profiles, shared), append(references, references[index])
 				}
 			},

@@ -36,6 +36,7 @@ const (
 const (
 	skipDeleted           = "deleted"
 	skipExpired           = "expired"
+	skipFederationRule    = "federation_rule"
 	skipNeverIssued       = "never_issued"
 	skipCreatedInInterval = "created_in_interval"
 	skipRevokedByOthers   = "revoked_by_others"
@@ -433,6 +434,7 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	record := &vaultv1.RevokedRecord{
 		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
 		CreateTime: timestamppb.New(time.Unix(0, row.GetCreateTime())), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
+		ClientSecret: row.GetClientSecret(), ParentTokenId: row.FormatParentID(),
 	}
 	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
 		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
@@ -451,6 +453,8 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	}
 	if labelOtherRevocations(record, others); !key.TokenID.Expiry().Time().After(time.Unix(0, revocation.CommitTime)) {
 		record.SkipReason = skipExpired
+	} else if row.IsFederationRule() {
+		record.SkipReason = skipFederationRule
 	}
 	if err := l.labelLostCreation(ctx, record, newest.Key, newest.Sequence); err != nil {
 		return err

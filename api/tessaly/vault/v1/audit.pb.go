@@ -835,8 +835,11 @@ type RevokedRecord struct {
 	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The record reflects every revocation through this sequence of its shard.
 	ArchivedSequence uint64 `protobuf:"varint,15,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in tessaly.v1.IssueTokenRequest. A federation rule has the skip_reason "federation_rule".
+	ClientSecret  bool   `protobuf:"varint,20,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
+	ParentTokenId string `protobuf:"bytes,21,opt,name=parent_token_id,json=parentTokenId,proto3" json:"parent_token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokedRecord) Reset() {
@@ -974,6 +977,20 @@ func (x *RevokedRecord) GetArchivedSequence() uint64 {
 	return 0
 }
 
+func (x *RevokedRecord) GetClientSecret() bool {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return false
+}
+
+func (x *RevokedRecord) GetParentTokenId() string {
+	if x != nil {
+		return x.ParentTokenId
+	}
+	return ""
+}
+
 var File_api_tessaly_vault_v1_audit_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
@@ -1042,7 +1059,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12E\n" +
 	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xc0\x04\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x8d\x05\n" +
 	"\rRevokedRecord\x12;\n" +
 	"\vrevoke_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"revokeTime\x12\x1c\n" +
@@ -1063,7 +1080,9 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\vskip_reason\x18\r \x01(\tR\n" +
 	"skipReason\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12+\n" +
-	"\x11archived_sequence\x18\x0f \x01(\x04R\x10archivedSequence*\xd5\x01\n" +
+	"\x11archived_sequence\x18\x0f \x01(\x04R\x10archivedSequence\x12#\n" +
+	"\rclient_secret\x18\x14 \x01(\bR\fclientSecret\x12&\n" +
+	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId*\xd5\x01\n" +
 	"\aRowType\x12\x18\n" +
 	"\x14ROW_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ROW_TYPE_ACCOUNT\x10\x01\x12\x12\n" +
