@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -172,10 +173,24 @@ func (c *testCluster) getNode(name string) devcluster.Node {
 	return node
 }
 
+// startNodes returns once each vault node among names listens or has exited, because vault commands make a single attempt.
 func (c *testCluster) startNodes(names ...string) {
 	for _, name := range names {
 		require.NoError(c.t, c.StartNode(name))
 	}
+	for _, name := range names {
+		if node := c.getNode(name); node.HasRole(devcluster.RoleVault) {
+			c.waitUntil(func() error { return c.checkListensOrExited(node) })
+		}
+	}
+}
+
+func (c *testCluster) checkListensOrExited(node devcluster.Node) error {
+	connection, err := new(net.Dialer).DialContext(c.ctx, "tcp", node.GRPCAddress)
+	if err == nil {
+		return connection.Close()
+	}
+	return cmp.Or(c.Refresh(), expectTrue(c.getNode(node.Name).PID == 0, "node=%s: %v", node.Name, err))
 }
 
 // waitForLeases waits until every gateway holds a lease on every shard, if leases are enabled.
