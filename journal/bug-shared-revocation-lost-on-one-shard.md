@@ -27,7 +27,7 @@ The first three were found by a model's reading, and the others by an independen
 
 Recording the stores that an acceptance missed was not built: a restarted replica answers before it has replayed its log, and a leader does not. Nothing is sent during a quarantine, or after `trust-disk` has proved that no write is lost.
 
-**Tests.** `TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation`, on processes, and `TestPrefixRevocationOfAnotherShardCoversAMergedReplacement`, `TestPrefixRevocationOfAnotherShardCoversADeletedToken`,
+**Tests.** `TestAcceptanceNamesAnAbsentShardWhichSendsItsPrefixRevocationLater`, on processes, and `TestPrefixRevocationOfAnotherShardCoversAMergedReplacement`, `TestPrefixRevocationOfAnotherShardCoversADeletedToken`,
 `TestWildcardOfAnotherShardCoversImportedTokensThatHaveNoRow` and `TestLateRepeatOfAWildcardRenewsItsCommitTime`. All failed before.
 
 **Cost.** In a cluster that has had a recovery, a new leader scans its tombstones once for each recovered shard. The rows cannot tell an interrupted revocation that began on this shard from a second one that ended here.

@@ -21,12 +21,14 @@ and the confirmation say that a named principal's earlier writes *may* come back
 principal's writes are undone. This can warn needlessly. Writes that only their own principal has removed are still listed as staying.
 `TestPlanNeverSaysThatWithdrawnAccessOfABlockedPrincipalStays` failed before the change.
 
-## Seen, and left as documented: an acceptance while the intact shards are down
+## An acceptance while the intact shards are down
 
 Four of eight shards lost an acknowledged prefix revocation, without a vault. The stores of the other four were killed before
 `recovery accept`. It succeeded without naming them, and all 19 covered tokens of the recovered shards were valid, in 2 of 2 runs.
 They were revoked at the next check, 15 s after those stores had started. With the stores up, none was ever seen valid.
-This is within the accepted loss. But the command could refuse, as it does for a missing vault copy. That was not built.
+This was first left as part of the accepted loss, but the operator had no way to know that starting a store would have avoided it.
+The command now refuses until every other shard has a leader, names the unreachable stores, and takes `--allow-missing-copies`, as for a missing vault copy.
+Any reachable replica would have been a weaker condition, because a follower may lack the revocation.
 
 ## No violation
 

@@ -68,7 +68,7 @@ func TestRecoveredShardTakesRevocationsFromTheOtherShards(t *testing.T) {
 	require.True(t, c.checkUntilAnswered(c.operator, replacement.Token).Valid)
 }
 
-func TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation(t *testing.T) {
+func TestAcceptanceNamesAnAbsentShardWhichSendsItsPrefixRevocationLater(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
 	subject := c.createAccountWithToken(ledgerAccount)
 	status := c.loseWritesOfOneShard(func() { c.commitWrite(client.RevokePrefix{Prefix: "payments/"}) })
@@ -76,7 +76,13 @@ func TestShardThatReturnsAfterTheAcceptanceSendsItsPrefixRevocation(t *testing.T
 	voters := c.getReplica(c.waitForLeader(ledgerAccount, c.listGateways()...), ledgerAccount).GetVoters()
 	others := subtractNames(c.listGateways(), voters...)
 	require.NoError(t, c.KillNodes(others...))
-	c.acceptLoss(status)
+	accept := []string{"accept", "--missing-since", formatTime(status.MissingSince)}
+	refusal := c.liveRunner.runJSON(exitFailure, append([]string{"--yes", "recovery"}, accept...)...)
+	require.Contains(t, refusal.Error.Message, "--allow-missing-copies")
+	for _, name := range others {
+		require.Contains(t, refusal.Error.Message, name)
+	}
+	c.liveRunner.runRecoveryCommand(exitSuccess, append(accept, "--allow-missing-copies")...).requireShards(t, "accepted", "")
 	c.startNodes(others...)
 	c.waitUntil(func() error {
 		return expectTrue(!c.checkUntilAnswered(c.operator, subject.Token).Valid, "a revoked token is valid")

@@ -51,8 +51,8 @@ func newRecoveryAcceptCommand(app *application) *cobra.Command {
 repeat the revocations that you know of, or revoke older tokens by prefix. The command waits until every
 recovered shard serves, and is refused if one may lack writes from before TIME.
 
-It also needs the revocations of every reachable store and of every vault copy. With --allow-missing-copies, an
-unreachable copy sends its own when it returns, as an unreachable store does.
+It also needs the revocations of every reachable store, every other shard and every vault copy. With
+--allow-missing-copies, an unreachable shard or copy sends its own when it returns, as an unreachable store does.
 If the vault took no part in the recovery and both profiles are given, the command opens the vault's epoch.`,
 		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
 		Args:    cobra.NoArgs,

@@ -125,7 +125,7 @@ func registerUncheckedImageFlag(command *cobra.Command, allowsUncheckedImage *bo
 }
 
 func registerMissingCopiesFlag(command *cobra.Command, allowsMissingCopies *bool) {
-	command.Flags().BoolVar(allowsMissingCopies, "allow-missing-copies", false, "continue although a vault copy cannot send the revocations that a recovery lost")
+	command.Flags().BoolVar(allowsMissingCopies, "allow-missing-copies", false, "continue without an unreachable copy of the revocations that a recovery lost")
 }
 
 func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) error {

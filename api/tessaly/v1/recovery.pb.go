@@ -606,7 +606,7 @@ type AcceptLossRequest struct {
 	Epochs map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Waits for no vault copy's revocations.
 	WithoutVault bool `protobuf:"varint,2,opt,name=without_vault,json=withoutVault,proto3" json:"without_vault,omitempty"`
-	// Also accepts a shard while some of its pending_copies are unreachable.
+	// Also accepts a shard while some of its pending_copies are unreachable, or another shard has no leader.
 	AllowMissingCopies bool `protobuf:"varint,3,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
 	// Needed only after a refusal that asks for it.
 	UndatedPrefixes UndatedPrefixAction `protobuf:"varint,4,opt,name=undated_prefixes,json=undatedPrefixes,proto3,enum=tessaly.v1.UndatedPrefixAction" json:"undated_prefixes,omitempty"`

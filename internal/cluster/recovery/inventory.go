@@ -83,7 +83,12 @@ func (s inventory) canSeed(group uint32, placed *nodepb.GroupPlacement) bool {
 }
 
 func (s inventory) hasAnswered(storeIDs []uint64) bool {
-	return !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return s.findStore(storeID) == nil })
+	return len(s.listAbsent(storeIDs)) == 0
+}
+
+// listAbsent returns those of storeIDs that did not answer.
+func (s inventory) listAbsent(storeIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(storeIDs), func(storeID uint64) bool { return s.findStore(storeID) != nil })
 }
 
 // findSurvivor returns the store whose replica has state and the newest log by Raft's rule, or nil.
@@ -99,10 +104,13 @@ func (s inventory) findSurvivor(group uint32) (newest *nodepb.InspectGroupsRespo
 
 // isLost reports whether the group has no leader, and lacks a quorum.
 func (s inventory) isLost(group uint32, placed *nodepb.GroupPlacement, withoutVault bool) bool {
-	isLeading := func(replica *nodepb.InspectedReplica) bool {
+	return !s.hasLeader(group, placed) && s.lacksQuorum(group, placed, withoutVault)
+}
+
+func (s inventory) hasLeader(group uint32, placed *nodepb.GroupPlacement) bool {
+	return s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool {
 		return replica.GetLeading() && replica.GetTerm() >= placed.GetEpoch()
-	}
-	return !s.hasReplica(group, isLeading) && s.lacksQuorum(group, placed, withoutVault)
+	})
 }
 
 // lacksQuorum reports whether the stores that answered cannot elect a leader of the group. It is false if the group's

@@ -100,7 +100,7 @@ func (m *Manager) describeShard(ctx context.Context, described *tessalyv1.ShardR
 	if placed.Recovery.GetAwaitsVault() && !answers.isSeeded(store.GetGroup(described.Shard), placed.Epoch) {
 		described.State = tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT
 	}
-	if missing := slices.DeleteFunc(slices.Clone(placed.StoreIds), func(storeID uint64) bool { return answers.findStore(storeID) != nil }); len(missing) > 0 {
+	if missing := answers.listAbsent(placed.StoreIds); len(missing) > 0 {
 		described.Problem = fmt.Sprintf("stores %v are unreachable", placement.NameStores(m.options.Topology, missing))
 	}
 }
@@ -119,6 +119,11 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 	stores := m.inspectStores(ctx).answers
 	if err := stores.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
 		return nil, err
+	}
+	if !request.AllowMissingCopies {
+		if err := m.checkOtherShardsLed(stores, request.Epochs); err != nil {
+			return nil, err
+		}
 	}
 	if err := m.mergeSharedRevocations(ctx, stores, request); err != nil {
 		reason := reasonUnavailable

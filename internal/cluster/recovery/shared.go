@@ -10,9 +10,12 @@ import (
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
 )
 
 // sharedRevocation is a row of registry.ScanSharedRevocations.
@@ -33,6 +36,24 @@ func (s sharedRevocations) addRow(row *logentry.Row) error {
 		s[key] = sharedRevocation{row, value.GetCommitTime()}
 	}
 	return err
+}
+
+// checkOtherShardsLed fails unless one of stores leads each shard outside epochs. Such a shard may have the only copy of a lost
+// revocation, which its reachable followers may lack.
+func (m *Manager) checkOtherShardsLed(stores inventory, epochs map[uint32]uint64) error {
+	for index, placed := range m.options.Topology.Get().GetShards() {
+		shard, group := uint32(index), store.GetGroup(uint32(index))
+		if epochs[shard] != 0 || stores.hasLeader(group, placed) {
+			continue
+		}
+		if !stores.lacksQuorum(group, placed, false) {
+			return apierror.New(reasonUnavailable, "shard=%d may have revocations that the recovered shards lost, and has no leader yet", shard)
+		}
+		return apierror.New(reasonPrecondition, "shard=%d may have revocations that the recovered shards lost, and has no quorum: "+
+			"unreachable_stores=%v; start them, recover that shard too, or set allow_missing_copies",
+			shard, placement.NameStores(m.options.Topology, stores.listAbsent(placed.GetStoreIds())))
+	}
+	return nil
 }
 
 // mergeSharedRevocations sends each shard of request the revocations of its missing interval that every shard holds, from the
