@@ -99,12 +99,20 @@ func (g *Gateway) Authenticate(ctx context.Context) (*nodepb.Principal, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := g.admitPrincipal(ctx, principal); err != nil {
+		return nil, err
+	}
+	return principal, nil
+}
+
+// admitPrincipal attributes the call's connection to the principal, if that has any permission.
+func (g *Gateway) admitPrincipal(ctx context.Context, principal *nodepb.Principal) error {
 	if !principal.GetOperator() && !registry.HasReservedScope(principal.GetScopes()) {
-		return nil, g.metrics.denials.recordError(principal.GetName(), apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+		return g.metrics.denials.recordError(principal.GetName(), apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
 			"principal=%q has no reserved scope, such as %s", principal.GetName(), registry.PermissionCheck))
 	}
 	connlimit.FromContext(ctx).SetPrincipal(principal.GetName())
-	return principal, nil
+	return nil
 }
 
 // readSendTime returns the call's send time, which lets an admin token be checked under a lease. A missing

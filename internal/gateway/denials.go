@@ -49,19 +49,6 @@ func (c *denialCounter) recordError(principal string, err error) error {
 	return err
 }
 
-// recordResults counts the denials among the results of a write.
-func (c *denialCounter) recordResults(principal string, results []*tessalyv1.WriteResult) {
-	count, message := 0, ""
-	for _, result := range results {
-		if result.GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED {
-			count, message = count+1, result.GetError().GetMessage()
-		}
-	}
-	if count > 0 {
-		c.recordDenials(principal, count, message)
-	}
-}
-
 func (c *denialCounter) recordDenials(principal string, count int, message string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

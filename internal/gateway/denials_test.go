@@ -12,7 +12,7 @@ import (
 
 func TestDenialMetricHasBoundedCardinality(t *testing.T) {
 	var now time.Duration
-	counter := buildRefusingGateway(nil).metrics.denials
+	counter := buildGateway().metrics.denials
 	counter.logger, counter.readMonotonic = slog.New(slog.DiscardHandler), func() time.Duration { return now }
 	gatherer := prometheus.NewRegistry()
 	gatherer.MustRegister(counter.counters)

@@ -14,9 +14,9 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
-	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
 const (
@@ -43,7 +43,7 @@ type session struct {
 	// fanOutInterval is that of the store's last ping, and frames limits the frames that answer no message of the store.
 	fanOutInterval atomic.Int64
 	frames         fanout.Limiter
-	writes         *callstream.Client[*nodepb.WriteReply]
+	endpoint       *routing.Endpoint
 
 	probes *probeStream
 
@@ -58,7 +58,7 @@ type session struct {
 
 func newSession(gateway *Gateway, storeID uint64, zone string) *session {
 	created := &session{gateway: gateway, storeID: storeID, zone: zone, sendSignal: make(chan struct{}, 1), scheduled: make(map[*shard]struct{}), unsent: new(nodepb.FollowRequest)}
-	created.writes = created.newWriteClient()
+	created.endpoint = created.newEndpoint()
 	created.probes = newProbeStream(created)
 	return created
 }
@@ -124,7 +124,7 @@ func (s *session) dial(lane transport.Lane) (nodepb.ShardServiceClient, error) {
 
 // run keeps a stream open until ctx ends, or until the gateway has stopped and returned its leases.
 func (s *session) run(ctx context.Context) {
-	defer s.writes.Close()
+	defer s.endpoint.Close()
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -191,8 +191,7 @@ func (s *session) handleMessage(message *nodepb.FollowResponse) error {
 		}),
 		dispatchByShard(s.gateway, message.GetUpdates(), func(target *shard, update *nodepb.ShardUpdate) error {
 			// This precedes the acknowledgement, so a later write through this gateway gets a later time.
-			s.gateway.observeCommitTime(target.number, update.GetCommitTime(), messageTime.Latest)
-			s.gateway.commitTimes.lowerTime(target.number, update.GetCommitTime())
+			s.gateway.writer.ObserveUpdate(target.number, update.GetCommitTime(), messageTime.Latest)
 			return target.receiveUpdate(s, update, messageTime)
 		}),
 		dispatchByShard(s.gateway, message.GetGrants(), func(target *shard, grant *nodepb.Grant) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -27,10 +28,9 @@ type shard struct {
 	// reloadSignal asks the loader for a new snapshot.
 	reloadSignal chan struct{}
 	// leader is nil while none is known. It changes only under mutex.
-	leader  atomic.Pointer[leadership]
-	backlog *shardBacklog
-	prober  *prober
-	outage  outageDetector
+	leader atomic.Pointer[leadership]
+	prober *prober
+	outage outageDetector
 	// waitingSlots has the queries of submit.
 	waitingSlots   *budget.Slots
 	digestSearcher digestSearcher
@@ -73,20 +73,20 @@ type leadership struct {
 	term    uint64
 
 	// The remaining fields are guarded by the shard's mutex.
-	route        *route
+	route        *routing.Route
 	isSubscribed bool
 	acknowledged uint64
 }
 
 // abandonCalls ends the calls in progress. Later ones are not affected.
 func (l *leadership) abandonCalls() {
-	l.route.abandon()
-	l.route = newRoute(l.session)
+	l.route.Abandon()
+	l.route = routing.NewRoute(l.session.endpoint, l.term)
 }
 
 func newShard(number uint32, prober *prober) *shard {
 	return &shard{
-		number: number, prober: prober, backlog: newShardBacklog(), waitingSlots: budget.NewSlots(freshness.MaxWaiters),
+		number: number, prober: prober, waitingSlots: budget.NewSlots(freshness.MaxWaiters),
 		reloadSignal: make(chan struct{}, 1), leaderFound: make(chan struct{}),
 	}
 }
@@ -109,7 +109,7 @@ func (s *shard) observeLeadership(source *session, announcement *nodepb.Leadersh
 		}
 		current.abandonCalls()
 	}
-	s.leader.Store(&leadership{session: source, term: announcement.GetTerm(), route: newRoute(source)})
+	s.leader.Store(&leadership{session: source, term: announcement.GetTerm(), route: routing.NewRoute(source.endpoint, announcement.GetTerm())})
 	close(s.leaderFound)
 	s.leaderFound = make(chan struct{})
 	source.schedule(s)
@@ -189,7 +189,7 @@ func (s *shard) tick(now freshness.Instant) (isReady bool) {
 
 // findLeader returns the route to the leader, if one is known, and a channel that is closed when the next
 // leader is found.
-func (s *shard) findLeader(now freshness.Instant) (found *route, leaderFound <-chan struct{}, isCutOff bool) {
+func (s *shard) findLeader(now freshness.Instant) (found *routing.Route, leaderFound <-chan struct{}, isCutOff bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if leader := s.leader.Load(); leader != nil {

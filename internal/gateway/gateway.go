@@ -16,9 +16,13 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/readiness"
+	"github.com/tessaly/registry/internal/gateway/admit"
+	"github.com/tessaly/registry/internal/gateway/routing"
+	"github.com/tessaly/registry/internal/gateway/write"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
@@ -26,7 +30,7 @@ import (
 )
 
 const (
-	tickInterval = 20 * time.Millisecond
+	tickInterval = write.TickInterval
 	// leaseReturnTimeout bounds how long a stopping gateway waits for the stores to read its returns.
 	leaseReturnTimeout = 500 * time.Millisecond
 )
@@ -71,38 +75,40 @@ type Options struct {
 // Gateway is the gateway role of one process. It connects components that each own their state, and has no lock of its own.
 type Gateway struct {
 	router
-	writeClock
-	admission   admission
-	revocations revocationLimiter
-	prober      prober
+	leaders   routing.Router
+	admission admission
+	writer    *write.Writer
+	prober    prober
 
-	metrics      *metrics
-	health       *healthPublisher
-	readiness    readiness.Tracker
-	writeWorkers workerPool
-	accessCache  accessCache
+	metrics     *metrics
+	health      *healthPublisher
+	readiness   readiness.Tracker
+	accessCache accessCache
 	// digestScanSlot has an element while a digestPass scans an index.
 	digestScanSlot chan struct{}
-	// draining is closed by DrainWriteStreams.
-	draining chan struct{}
+}
+
+// admission bounds writes and reads, and paces checks.
+type admission struct {
+	*admit.Controller
+	checks *overload.Pacer
 }
 
 // New returns a gateway that refuses every request until Run has loaded the index.
 func New(options Options) *Gateway {
 	gateway := &Gateway{
 		router:         router{options: options, stopped: make(chan struct{})},
-		writeClock:     writeClock{majorityTime: options.MajorityTime},
 		health:         newHealthPublisher(),
 		prober:         prober{signal: make(chan struct{}, 1)},
-		admission:      newAdmission(),
+		admission:      admission{Controller: admit.NewController(), checks: overload.NewPacer()},
 		digestScanSlot: make(chan struct{}, 1),
-		draining:       make(chan struct{}),
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
-	gateway.revocations.router = &gateway.router
 	gateway.metrics = newMetrics(gateway)
-	gateway.admission.refusedRequests = gateway.metrics.refusedRequests
+	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
+	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
+	gateway.writer = gateway.newWriter()
 	gateway.publishHealth(false)
 	return gateway
 }
@@ -124,7 +130,7 @@ func (g *Gateway) GetServices() (tessalyv1.CheckServiceServer, tessalyv1.Registr
 // Run waits for a topology and the time, and then follows every shard. When ctx ends, it stops answering, returns its
 // leases and ends the open check streams.
 func (g *Gateway) Run(ctx context.Context) error {
-	defer g.writeWorkers.close()
+	defer g.writer.Close()
 	current, err := g.options.Topology.Wait(ctx)
 	if err != nil || g.options.MajorityTime.Wait(ctx) != nil {
 		close(g.stopped)
@@ -139,12 +145,13 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 	}
 	g.shards.Store(&shards)
+	g.writer.Start(current.GetShardCount())
 
 	// Sessions outlive ctx, so that they can deliver the lease returns.
 	sessionContext, cancelSessions := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
-	loaders.Go(func() { g.admission.cpu.Run(ctx, g.admission.checks.ObserveDelay) })
+	loaders.Go(func() { g.admission.CPU.Run(ctx, g.admission.checks.ObserveDelay) })
 	loaders.Go(func() { g.admission.checks.Run(ctx) })
 	loaders.Go(func() { g.prober.run(ctx, &g.router) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
@@ -217,8 +224,7 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 
 func (g *Gateway) tick() {
 	now := g.readClocks()
-	g.revocations.credits.removeExpired(now.Monotonic)
-	g.pauses.recordTick(g.stampWrite(0))
+	g.writer.Tick()
 	g.releaseRevokedLists()
 
 	_, previousCounts := g.readiness.GetState()
@@ -234,7 +240,6 @@ func (g *Gateway) tick() {
 			isLeaderless = true
 		}
 		ticked.outage.update(now.Monotonic, isLeaderless && previousCounts.Served > 0, reachesMedian)
-		ticked.backlog.tick(now.Monotonic)
 	}
 	g.readiness.RecordCounts(now.Monotonic, counts)
 	isReady, _ := g.readiness.GetState()

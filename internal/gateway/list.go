@@ -44,7 +44,7 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 	if err != nil {
 		return nil, err
 	}
-	defer read.release()
+	defer read.Release()
 
 	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
 	lists := make([]shardList, len(shards))

@@ -11,6 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -49,7 +50,7 @@ func (q sequenceQuery) wait(ctx context.Context) (uint64, error) {
 
 // admittedRead is a read in progress. It may read several shards concurrently.
 type admittedRead struct {
-	*reservation
+	*admit.Reservation
 	gateway   *Gateway
 	principal *nodepb.Principal
 	// shardReadSize replaces readSize unless it is zero.
@@ -58,14 +59,13 @@ type admittedRead struct {
 
 // holdResponse keeps memory for response, and only for it, until the caller has read it. It ends the read.
 func holdResponse[Response interface{ SizeVT() int }](ctx context.Context, read *admittedRead, response Response) (Response, error) {
-	held := &reservation{admission: read.admission, class: read.class, owner: read.owner}
-	held.byteCount.Store(read.byteCount.Swap(0))
-	if err := held.add(int64(requestOverhead+responseCopyCount*response.SizeVT()) - held.byteCount.Load()); err != nil {
-		held.release()
+	held := read.MoveMemory()
+	if err := held.Add(int64(admit.RequestOverhead+responseCopyCount*response.SizeVT()) - held.GetByteCount()); err != nil {
+		held.Release()
 		var none Response
 		return none, err
 	}
-	connlimit.GetCharge(ctx).ReleaseOnClose(held.release)
+	connlimit.GetCharge(ctx).ReleaseOnClose(held.Release)
 	return response, nil
 }
 
@@ -74,7 +74,7 @@ func (r *admittedRead) decompressDocument(document *[]byte) (err error) {
 	if len(*document) == 0 {
 		return nil
 	}
-	if err := r.add(responseCopyCount * registry.MaxDocumentSize); err != nil {
+	if err := r.Add(responseCopyCount * registry.MaxDocumentSize); err != nil {
 		return err
 	}
 	*document, err = registry.DecompressDocument(*document)
@@ -130,7 +130,7 @@ func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func
 		}
 		// The margin lets the records grow between two attempts.
 		size := response.GetRequiredSize() + initialSize
-		if err := r.add(responseCopyCount * int64(size-request.GetMaxResponseSize())); err != nil {
+		if err := r.Add(responseCopyCount * int64(size-request.GetMaxResponseSize())); err != nil {
 			return nil, err
 		}
 		request.MaxResponseSize = size
@@ -175,11 +175,11 @@ func (g *Gateway) beginRead(ctx context.Context, shardCount int) (*admittedRead,
 
 func (g *Gateway) admitRead(ctx context.Context, principal *nodepb.Principal, shardCount int) (*admittedRead, error) {
 	shardReadSize := min(readSize, maxTotalReadSize/shardCount)
-	reserved, err := g.admission.admit(ctx, g.admission.reads, principal, shardCount*shardReadSize)
+	reserved, err := g.admission.Admit(ctx, g.admission.Reads, principal, shardCount*shardReadSize)
 	if err != nil {
 		return nil, err
 	}
-	return &admittedRead{gateway: g, reservation: reserved, principal: principal, shardReadSize: uint64(shardReadSize)}, nil
+	return &admittedRead{gateway: g, Reservation: reserved, principal: principal, shardReadSize: uint64(shardReadSize)}, nil
 }
 
 // readSlot authenticates the caller, runs a query on the shard of one slot, and returns what convert makes of the result.
@@ -190,7 +190,7 @@ func readSlot[Response interface{ SizeVT() int }](
 	if err != nil {
 		return none, err
 	}
-	defer read.release()
+	defer read.Release()
 	target, err := g.findShard(slot)
 	if err != nil {
 		return none, err
@@ -227,7 +227,7 @@ func (s registryService) GetToken(ctx context.Context, request *tessalyv1.GetTok
 		if err != nil {
 			return nil, err
 		}
-		return s.gateway.readTokenTimes(ctx, principal, id)
+		return writeState{s.gateway}.ReadTokenTimes(ctx, principal, id)
 	}
 	query := &nodepb.ReadRequest{Stale: request.GetAllowStale(), Query: &nodepb.ReadRequest_GetToken{GetToken: id.String()}}
 	return readSlot(ctx, s.gateway, id.Slot(), query, func(read *admittedRead, result *nodepb.ReadResponse) (*tessalyv1.Token, error) {

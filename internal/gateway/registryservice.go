@@ -4,8 +4,7 @@ import (
 	"context"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/gateway/write"
 )
 
 // registryService adapts the gRPC API to the write path. Its reads are in read.go and list.go.
@@ -14,32 +13,49 @@ type registryService struct {
 	gateway *Gateway
 }
 
-// beginWrite stamps a unary write before it authenticates the caller, which may wait.
-func (s registryService) beginWrite(ctx context.Context) (principal *nodepb.Principal, arrival writeArrival, err error) {
-	if arrival, err = s.gateway.stampUnaryWrite(ctx); err == nil {
-		principal, err = s.gateway.Authenticate(ctx)
-	}
-	return principal, arrival, err
-}
-
-func (s registryService) BatchWrite(ctx context.Context, request *tessalyv1.BatchWriteRequest) (*tessalyv1.BatchWriteResponse, error) {
-	principal, arrival, err := s.beginWrite(ctx)
+func (s registryService) beginWrite(ctx context.Context) (*write.Request, error) {
+	identified, err := s.gateway.identifyGRPCCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := registry.ValidateBatch(request); err != nil {
+	begun, err := s.gateway.writer.BeginRequest(ctx, identified.bindSendTime(readSendTime(ctx)))
+	if err != nil {
 		return nil, err
 	}
-	results, err := s.gateway.write(ctx, principal, arrival, request.GetRequestId(), request.GetOperations())
+	return begun, s.gateway.admitPrincipal(ctx, begun.GetPrincipal())
+}
+
+func (s registryService) WriteStream(stream tessalyv1.RegistryService_WriteStreamServer) error {
+	identified, err := s.gateway.identifyGRPCCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	return s.gateway.writer.ServeStream(stream, identified.bindSendTime)
+}
+
+func (s registryService) ImportTokens(ctx context.Context, request *tessalyv1.ImportTokensRequest) (*tessalyv1.ImportTokensResponse, error) {
+	begun, err := s.beginWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return begun.ImportTokens(ctx, request)
+}
+
+func (s registryService) BatchWrite(ctx context.Context, request *tessalyv1.BatchWriteRequest) (*tessalyv1.BatchWriteResponse, error) {
+	begun, err := s.beginWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results, err := begun.WriteBatch(ctx, request)
 	return &tessalyv1.BatchWriteResponse{Results: results}, err
 }
 
 func (s registryService) runOperation(ctx context.Context, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	principal, arrival, err := s.beginWrite(ctx)
+	begun, err := s.beginWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.gateway.writeOne(ctx, principal, arrival, operation)
+	return begun.WriteOne(ctx, operation)
 }
 
 func (s registryService) CreateAccount(ctx context.Context, request *tessalyv1.CreateAccountRequest) (*tessalyv1.WriteResult, error) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/parallel"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -74,8 +75,8 @@ func (s restoreService) authorize(ctx context.Context) (*nodepb.Principal, error
 // answer; the responses of the others are returned with it.
 func (s restoreService) callShards(ctx context.Context, shards []*shard, call restoreCall) (shardResponses, error) {
 	responses, failures := make(shardResponses, len(shards)), make([]error, len(shards))
-	runInParallel(shards, func(target *shard) {
-		failures[target.number] = s.gateway.callLeaderConnection(ctx, target, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+	parallel.ForEach(shards, func(target *shard) {
+		failures[target.number] = s.gateway.leaders.CallLeaderConnection(ctx, target.number, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 			responses[target.number], err = call(ctx, nodepb.NewRestoreControlServiceClient(connection), target.number)
 			return err
 		})
@@ -96,7 +97,7 @@ func (s restoreService) OpenRestore(ctx context.Context, request *tessalyv1.Open
 		return nil, err
 	}
 	// The target time may be a commit time from another gateway, slightly ahead of a leader's clock.
-	observedCommitTime := max(s.gateway.observedCommitTime.Load(), specification.GetTargetTime().AsTime().UnixNano())
+	observedCommitTime := max(s.gateway.writer.GetObservedCommitTime(), specification.GetTargetTime().AsTime().UnixNano())
 	open := func(ctx context.Context, client nodepb.RestoreControlServiceClient, shard uint32) (*nodepb.RestoreJobsResponse, error) {
 		return client.OpenRestoreJob(ctx, &nodepb.OpenRestoreJobRequest{
 			Shard: shard, Principal: principal, JobId: jobID, Specification: specification, ObservedCommitTime: observedCommitTime,

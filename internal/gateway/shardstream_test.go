@@ -32,8 +32,7 @@ func (q *baseRecordingQuery) Answer(uint64) {
 // A subscription names no term, so a store that was elected again answers that of term 1 with a grant of term 3.
 func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 	const holderID, lastSequence = 7, 2
-	g := buildRefusingGateway(nil)
-	g.options.MajorityTime = g.majorityTime
+	g := buildGateway()
 	target, leader, laggingVoter := g.getShards()[0], newSession(g, 1, "a"), newSession(g, 2, "b")
 	require.NoError(t, target.install(index.New(1), holderID, new(logentry.Position)))
 	t.Cleanup(target.unload)

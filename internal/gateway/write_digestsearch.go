@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/gateway/routing"
 )
 
 // digestSearcher finds the native tokens of one shard by their digests. That takes a pass over its index, so it runs one pass at
@@ -80,7 +81,7 @@ func (g *Gateway) runDigestPasses(target *shard) {
 
 // waitForCurrentIndex returns once the index has every write that was acknowledged before the call, or cannot prove that.
 func (r *router) waitForCurrentIndex(target *shard) error {
-	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), routing.LeaderTimeout)
 	defer cancel()
 	barrier, release := make(sequenceQuery, 1), make(sequenceQuery, 1)
 	target.submitBarrier(r.readClocks(), barrier)
