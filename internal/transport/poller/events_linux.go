@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 var counterIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 // eventSet is an edge-triggered epoll instance.
-type eventSet struct{ epoll, interruption, wakeUp int }
+type eventSet struct{ epoll, interruption, wakeUp, alarm int }
 
 type eventBuffer [batchSize]unix.EpollEvent
 
@@ -26,9 +27,12 @@ func newEventSet() (*eventSet, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	created := &eventSet{epoll: epoll, interruption: -1, wakeUp: -1}
+	created := &eventSet{epoll: epoll, interruption: -1, wakeUp: -1, alarm: -1}
 	if created.interruption, err = created.addCounter(unix.EPOLLIN); err == nil {
 		created.wakeUp, err = created.addCounter(unix.EPOLLIN | unix.EPOLLET)
+	}
+	if err == nil {
+		err = created.addAlarm()
 	}
 	if err != nil {
 		created.close()
@@ -44,6 +48,15 @@ func (s *eventSet) addCounter(events uint32) (int, error) {
 		return -1, os.NewSyscallError("eventfd", err)
 	}
 	return counter, s.register(counter, events)
+}
+
+func (s *eventSet) addAlarm() error {
+	alarm, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return os.NewSyscallError("timerfd_create", err)
+	}
+	s.alarm = alarm
+	return s.register(alarm, unix.EPOLLIN|unix.EPOLLET)
 }
 
 func incrementCounter(counter int) {
@@ -69,7 +82,14 @@ func (s *eventSet) interrupt() { incrementCounter(s.interruption) }
 // wake makes one collect return.
 func (s *eventSet) wake() { incrementCounter(s.wakeUp) }
 
+// wakeAfter makes one collect return after delay. It replaces the previous call's effect.
+func (s *eventSet) wakeAfter(delay time.Duration) {
+	// It fails only for invalid arguments. A value of zero would disarm the timer.
+	_ = unix.TimerfdSettime(s.alarm, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}, nil)
+}
+
 func (s *eventSet) close() {
+	_ = unix.Close(s.alarm)
 	_ = unix.Close(s.epoll)
 	_ = unix.Close(s.interruption)
 	_ = unix.Close(s.wakeUp)
@@ -95,7 +115,7 @@ func (s *eventSet) collect(events []event, buffer *eventBuffer, mayWait bool) (_
 	for _, raw := range buffer[:max(count, 0)] {
 		if int(raw.Fd) == s.interruption {
 			isInterrupted = true
-		} else if int(raw.Fd) != s.wakeUp {
+		} else if int(raw.Fd) != s.wakeUp && int(raw.Fd) != s.alarm {
 			events = append(events, event{fileDescriptor: int(raw.Fd), hasInput: true, hasEnded: raw.Events&endEvents != 0})
 		}
 	}

@@ -2,7 +2,10 @@
 
 package poller
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // eventSet is never created on this system, so every connection stays attached.
 type eventSet struct{}
@@ -12,6 +15,7 @@ type eventBuffer struct{}
 func newEventSet() (*eventSet, error)                                 { return nil, errors.ErrUnsupported }
 func (*eventSet) add(int) error                                       { return errors.ErrUnsupported }
 func (*eventSet) remove(int)                                          {}
+func (*eventSet) wakeAfter(time.Duration)                             {}
 func (*eventSet) wake()                                               {}
 func (*eventSet) interrupt()                                          {}
 func (*eventSet) close()                                              {}

@@ -48,7 +48,15 @@ type Poller struct {
 	// postedMutex guards posted, the file descriptors of the paused connections that have a task, oldest first.
 	postedMutex sync.Mutex
 	posted      []int
+
+	timers timerList
 }
+
+var getShared = sync.OnceValues(func() (*Poller, error) { return New(func(task func()) { go task() }) })
+
+// GetShared returns the poller of the process, which must not be closed. A task that one of its connections posts to another
+// needs no wake-up.
+func GetShared() (*Poller, error) { return getShared() }
 
 // New returns nil on a system other than Linux. start must run its argument on another goroutine without blocking.
 func New(start func(func())) (*Poller, error) {
@@ -179,8 +187,9 @@ func (r *runner) collectEvents() bool {
 		runtime.Gosched()
 	}
 	for mayWait := false; ; mayWait = true {
-		if mayWait {
+		if p.timers.runDue(); mayWait {
 			p.isWaiting.Store(true)
+			p.timers.setAlarm(p.events)
 		}
 		events, isInterrupted := p.takePosted(r.batch[:0]), false
 		if len(events) == 0 {
@@ -200,6 +209,7 @@ func (r *runner) collectEvents() bool {
 			}
 		}
 		if isInterrupted && p.runnerCount.CompareAndSwap(1, 0) {
+			p.timers.close()
 			p.events.close()
 			return false
 		}
