@@ -7,6 +7,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/workload"
 )
 
@@ -76,6 +77,6 @@ func (s *Services) revokeAsHolder(request *http.Request, authorization []string,
 	if !isDenial || s.Workloads == nil || len(authorization) > 1 {
 		return failure
 	}
-	callerSecret := parseBearerToken(strings.Join(authorization, ""))
+	callerSecret := token.ParseBearer(strings.Join(authorization, ""))
 	return s.Workloads.RevokeOwnToken(request.Context(), strings.TrimSpace(tokenString), strings.TrimSpace(callerSecret), failure)
 }
