@@ -30,8 +30,7 @@ func TestProgramsBehindTheAgentSurviveAFailedGateway(t *testing.T) {
 	c.requireRoutesAndHeaders(nginx, valid.Token)
 	c.requireRoutesAndHeaders(traefik, valid.Token)
 	var sends []func() error
-	python, node := c.startExampleService("python3", "python/service.py", address), c.startExampleService("node", "node/service.mjs", address)
-	for _, user := range []protocolCaller{nginx, traefik, python, node} {
+	for _, user := range []protocolCaller{nginx, traefik, c.startPythonService(address)} {
 		sends = append(sends, user.buildSend("/", valid.Token, http.StatusOK), user.buildSend("/", revoked.Token, http.StatusUnauthorized))
 	}
 
@@ -53,14 +52,14 @@ func TestProgramsBehindTheAgentSurviveAFailedGateway(t *testing.T) {
 	})...)
 }
 
-func (c *testCluster) startExampleService(interpreter, script, agentAddress string) protocolCaller {
+func (c *testCluster) startPythonService(agentAddress string) protocolCaller {
 	address := loopbacktest.ReserveAddress(c.t)
-	args := []string{"../deploy/" + script}
+	args := []string{"../deploy/python/service.py"}
 	for _, hostPort := range []string{address, agentAddress} {
 		_, port, err := net.SplitHostPort(hostPort)
 		require.NoError(c.t, err)
 		args = append(args, port)
 	}
-	c.startServer(interpreter, args...)
+	c.startServer("python3", args...)
 	return c.waitForProxy(address)
 }

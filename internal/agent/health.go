@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/agent/tokenfile"
 )
 
 // healthWatchInterval separates the probes of one Watch call.
@@ -21,8 +19,6 @@ const healthWatchInterval = time.Second
 type healthService struct {
 	healthpb.UnimplementedHealthServer
 	checks *checkService
-	// renewer is nil without a token file.
-	renewer *tokenfile.Renewer
 	// lifetime ends when the agent starts to stop.
 	lifetime context.Context
 }
@@ -57,15 +53,8 @@ func (s *healthService) probeService(ctx context.Context, service string) health
 	switch {
 	case service != "" && service != tessalyv1.CheckService_ServiceDesc.ServiceName:
 		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	case s.checkReady(ctx) != nil:
+	case s.checks.probe(ctx) != nil:
 		return healthpb.HealthCheckResponse_NOT_SERVING
 	}
 	return healthpb.HealthCheckResponse_SERVING
-}
-
-func (s *healthService) checkReady(ctx context.Context) error {
-	if s.renewer != nil && !s.renewer.HasWritten() {
-		return errors.New("the token file has not been written yet")
-	}
-	return s.checks.probe(ctx)
 }

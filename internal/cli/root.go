@@ -70,7 +70,6 @@ Exit codes:
 	root.AddCommand(
 		newAccountCommand(app),
 		newTokenCommand(app),
-		newFederationCommand(app),
 		newServeCommand(app),
 		newAgentCommand(app),
 		newClusterCommand(app),
