@@ -71,8 +71,11 @@ lint:
 	$(GO) vet -tags integration,fixture,simulation ./...
 	$(LINT) run --allow-parallel-runners ./...
 
-# Checks the types of the Python programs. It needs mypy.
+# Checks the types of the Python and JavaScript programs. It needs mypy and npm.
 typecheck:
+	npm install --silent --no-package-lock --prefix tools/typescript
+	tools/typescript/node_modules/.bin/tsc --strict --allowJs --checkJs --noEmit --skipLibCheck --module nodenext \
+		--typeRoots tools/typescript/node_modules/@types --types node $$(git ls-files 'deploy/*.mjs')
 	mypy --strict --cache-dir /dev/null $$(git ls-files '*.py')
 
 # Regenerates the protobuf code, the HTTP/JSON handlers and the OpenAPI file.

@@ -30,7 +30,8 @@ func TestProgramsBehindTheAgentSurviveAFailedGateway(t *testing.T) {
 	c.requireRoutesAndHeaders(nginx, valid.Token)
 	c.requireRoutesAndHeaders(traefik, valid.Token)
 	var sends []func() error
-	for _, user := range []protocolCaller{nginx, traefik, c.startPythonService(address)} {
+	python, node := c.startExampleService("python3", "python/service.py", address), c.startExampleService("node", "node/service.mjs", address)
+	for _, user := range []protocolCaller{nginx, traefik, python, node} {
 		sends = append(sends, user.buildSend("/", valid.Token, http.StatusOK), user.buildSend("/", revoked.Token, http.StatusUnauthorized))
 	}
 
@@ -52,14 +53,14 @@ func TestProgramsBehindTheAgentSurviveAFailedGateway(t *testing.T) {
 	})...)
 }
 
-func (c *testCluster) startPythonService(agentAddress string) protocolCaller {
+func (c *testCluster) startExampleService(interpreter, script, agentAddress string) protocolCaller {
 	address := loopbacktest.ReserveAddress(c.t)
-	args := []string{"../deploy/python/service.py"}
+	args := []string{"../deploy/" + script}
 	for _, hostPort := range []string{address, agentAddress} {
 		_, port, err := net.SplitHostPort(hostPort)
 		require.NoError(c.t, err)
 		args = append(args, port)
 	}
-	c.startServer("python3", args...)
+	c.startServer(interpreter, args...)
 	return c.waitForProxy(address)
 }

@@ -41,13 +41,17 @@ func (c *testCluster) writeAgentProfile(scopes ...string) string {
 // startAgent returns a caller of a ready agent, which must stop gracefully when the test ends. A listen address that starts
 // with a slash is a Unix socket.
 func (c *testCluster) startAgent(address string, scopes ...string) protocolCaller {
+	return c.startAgentWithFlags(address, "--config", c.writeAgentProfile(scopes...))
+}
+
+func (c *testCluster) startAgentWithFlags(address string, flags ...string) protocolCaller {
 	network, flag, grpcAddress := "tcp", address, loopbacktest.ReserveAddress(c.t)
 	if filepath.IsAbs(address) {
 		network, flag = "unix", "unix:"+address
 	}
 	runner, output := c.newRunner(), new(bytes.Buffer)
 	runner.ctx = context.WithoutCancel(c.ctx)
-	command := runner.buildCommand("agent", "--config", c.writeAgentProfile(scopes...), "--listen", flag, "--grpc-listen", grpcAddress)
+	command := runner.buildCommand(append([]string{"agent", "--listen", flag, "--grpc-listen", grpcAddress}, flags...)...)
 	command.Stderr = output
 	require.NoError(c.t, command.Start())
 	connection, err := grpc.NewClient(grpcAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))

@@ -1,7 +1,7 @@
 // Package agent serves the check protocols on the caller's own host, and forwards each check through the Go client. So
 // a caller in any language gets the client's send time, batching, hedging and failover.
 //
-// The agent holds no state about any token. A cache here would be paused together with the caller's clock, and could
+// The agent holds no state about a checked token. A cache here would be paused together with the caller's clock, and could
 // then outlive a revocation.
 package agent
 
@@ -21,6 +21,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/agent/tokenfile"
 	"github.com/tessaly/registry/internal/gateway/adapter"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -40,7 +41,9 @@ type Options struct {
 	Client client.Options
 	// HTTPAddress and GRPCAddress are each a loopback HOST:PORT or unix:PATH. GRPCAddress may be empty.
 	HTTPAddress, GRPCAddress string
-	Logger                   *slog.Logger
+	// Renewal is off unless its TokenFile is set.
+	Renewal tokenfile.Options
+	Logger  *slog.Logger
 }
 
 // Run serves until ctx ends, and then finishes the checks in progress. It fails with an error of the client if a gateway
@@ -53,6 +56,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer registryClient.Close()
 	checks := &checkService{client: registryClient}
+	var renewer *tokenfile.Renewer
+	if options.Renewal.TokenFile != "" {
+		if renewer, err = tokenfile.New(options.Renewal, registryClient, options.Client); err != nil {
+			return err
+		}
+	}
 	if err = checks.probe(ctx); client.ReasonOf(err) == client.ReasonUnavailable {
 		options.Logger.Warn("no gateway answers yet", "error", err)
 	} else if err != nil {
@@ -60,15 +69,16 @@ func Run(ctx context.Context, options Options) error {
 	}
 
 	services := &adapter.Services{Check: checks, NewConnectionChecker: func(context.Context) adapter.ConnectionChecker { return httpChecker{checks} }}
-	httpServer, err := newHTTPServer(services, checks, options.Logger)
+	group, ctx := errgroup.WithContext(ctx)
+	health := &healthService{checks: checks, renewer: renewer, lifetime: ctx}
+	httpServer, err := newHTTPServer(services, health, options.Logger)
 	if err != nil {
 		return err
 	}
 	grpcServer := grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}),
 		// A gateway accepts keepalive pings at any rate. MinTime=0 would select 5 minutes.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}))
-	group, ctx := errgroup.WithContext(ctx)
-	healthpb.RegisterHealthServer(grpcServer, &healthService{checks: checks, lifetime: ctx})
+	healthpb.RegisterHealthServer(grpcServer, health)
 	tessalyv1.RegisterCheckServiceServer(grpcServer, checks)
 	services.RegisterGRPC(grpcServer)
 
@@ -89,6 +99,9 @@ func Run(ctx context.Context, options Options) error {
 			return nil
 		})
 	}
+	if renewer != nil {
+		renewer.Run(ctx)
+	}
 	<-ctx.Done()
 	defer time.AfterFunc(stopTimeout, func() {
 		grpcServer.Stop()
@@ -99,11 +112,11 @@ func Run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func newHTTPServer(services *adapter.Services, checks *checkService, logger *slog.Logger) (*http.Server, error) {
+func newHTTPServer(services *adapter.Services, health *healthService, logger *slog.Logger) (*http.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
-		if err := checks.probe(request.Context()); err != nil {
+		if err := health.checkReady(request.Context()); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

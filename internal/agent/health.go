@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/agent/tokenfile"
 )
 
 // healthWatchInterval separates the probes of one Watch call.
@@ -19,6 +21,8 @@ const healthWatchInterval = time.Second
 type healthService struct {
 	healthpb.UnimplementedHealthServer
 	checks *checkService
+	// renewer is nil without a token file.
+	renewer *tokenfile.Renewer
 	// lifetime ends when the agent starts to stop.
 	lifetime context.Context
 }
@@ -53,8 +57,15 @@ func (s *healthService) probeService(ctx context.Context, service string) health
 	switch {
 	case service != "" && service != tessalyv1.CheckService_ServiceDesc.ServiceName:
 		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	case s.checks.probe(ctx) != nil:
+	case s.checkReady(ctx) != nil:
 		return healthpb.HealthCheckResponse_NOT_SERVING
 	}
 	return healthpb.HealthCheckResponse_SERVING
+}
+
+func (s *healthService) checkReady(ctx context.Context) error {
+	if s.renewer != nil && !s.renewer.HasWritten() {
+		return errors.New("the token file has not been written yet")
+	}
+	return s.checks.probe(ctx)
 }

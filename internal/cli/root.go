@@ -70,6 +70,7 @@ Exit codes:
 	root.AddCommand(
 		newAccountCommand(app),
 		newTokenCommand(app),
+		newFederationCommand(app),
 		newServeCommand(app),
 		newAgentCommand(app),
 		newClusterCommand(app),

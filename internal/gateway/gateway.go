@@ -22,6 +22,7 @@ import (
 	"github.com/tessaly/registry/internal/core/readiness"
 	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/gateway/routing"
+	"github.com/tessaly/registry/internal/gateway/workload"
 	"github.com/tessaly/registry/internal/gateway/write"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
@@ -78,6 +79,7 @@ type Gateway struct {
 	leaders   routing.Router
 	admission admission
 	writer    *write.Writer
+	workloads *workload.Service
 	prober    prober
 
 	metrics     *metrics
@@ -109,6 +111,7 @@ func New(options Options) *Gateway {
 	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
 	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
 	gateway.writer = gateway.newWriter()
+	gateway.workloads = workload.NewService(workloadState{gateway}, options.Topology, options.Logger)
 	gateway.publishHealth(false)
 	return gateway
 }
@@ -154,6 +157,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	loaders.Go(func() { g.admission.CPU.Run(ctx, g.admission.checks.ObserveDelay) })
 	loaders.Go(func() { g.admission.checks.Run(ctx) })
 	loaders.Go(func() { g.prober.run(ctx, &g.router) })
+	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {

@@ -32,6 +32,7 @@ func (n *node) newAdapterServices() *adapter.Services {
 		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
 		services.NewConnectionChecker = func(ctx context.Context) adapter.ConnectionChecker { return n.gateway.NewConnectionChecker(ctx) }
 		services.Authenticate = n.gateway.Authenticate
+		services.Workloads = n.gateway.GetWorkloadService()
 	}
 	return services
 }

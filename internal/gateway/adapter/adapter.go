@@ -17,6 +17,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/gateway/workload"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -29,6 +30,8 @@ type Services struct {
 	Check    tessalyv1.CheckServiceServer
 	Registry tessalyv1.RegistryServiceServer
 	Restore  tessalyv1.RestoreServiceServer
+	// Workloads serves the token endpoint.
+	Workloads *workload.Service
 	// Authenticate returns the caller's principal.
 	Authenticate func(context.Context) (*nodepb.Principal, error)
 	// RecognizeCaller is as in transport.Guard. It is required on a connlimit.Listener.
@@ -66,6 +69,9 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	mux.Handle("POST "+tokenReviewPath, tokenReviews)
 	mux.Handle("POST "+tokenReviewPath+"/", tokenReviews)
 	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
+	if s.Workloads != nil {
+		s.registerTokenEndpoint(mux)
+	}
 	if s.Registry != nil {
 		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 // Envoy's messages have only reflective codecs, and a check needs a few values from a request that has dozens.
@@ -63,7 +64,7 @@ func (m wireMessage) getBytes(number protowire.Number) wireMessage {
 func parseEnvoyRequest(encoded wireMessage) (*tessalyv1.CheckRequest, error) {
 	attributes := encoded.getBytes(attributesField)
 	authorization, err := findAuthorization(attributes.getBytes(attributesRequestField).getBytes(requestHTTPField))
-	converted := &tessalyv1.CheckRequest{Token: parseBearerToken(authorization)}
+	converted := &tessalyv1.CheckRequest{Token: token.ParseBearer(authorization)}
 	return converted, cmp.Or(err, readContextExtensions(attributes, converted))
 }
 

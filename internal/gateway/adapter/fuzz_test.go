@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 func FuzzParseUnixSeconds(f *testing.F) {
@@ -89,7 +90,7 @@ func FuzzParseEnvoyRequest(f *testing.F) {
 		require.Equal(t, request.GetAttributes().GetContextExtensions()["audience"], actual.GetAudience())
 		expected := request.GetAttributes().GetRequest()
 		if expected.GetHttp().GetHeaderMap() == nil {
-			require.Equal(t, parseBearerToken(expected.GetHttp().GetHeaders()["authorization"]), actual.GetToken())
+			require.Equal(t, token.ParseBearer(expected.GetHttp().GetHeaders()["authorization"]), actual.GetToken())
 		}
 	})
 }

@@ -99,15 +99,6 @@ func parseUnixSeconds(text string) int64 {
 	return int64(seconds)*int64(time.Second) + int64(nanoseconds)
 }
 
-// parseBearerToken returns the token of an Authorization value, or "", which a check reports as malformed.
-func parseBearerToken(authorization string) string {
-	scheme, credential, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return strings.Trim(credential, " \t")
-}
-
 // shareAsString does not copy text, which must not change while the result is in use.
 func shareAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 

@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/gateway/workload"
 )
 
 const formContentType = "application/x-www-form-urlencoded"
@@ -77,6 +79,9 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
 	}
 	recognizeFormCredential(request, err)
+	if err != nil {
+		err = s.revokeAsHolder(request, authorization, tokenString, err)
+	}
 	if err != nil {
 		writeOAuthError(response, request, err, http.StatusBadRequest)
 		return
@@ -204,10 +209,14 @@ func writeOAuthError(response http.ResponseWriter, request *http.Request, err er
 		statusCode, errorCode = permissionDeniedStatus, "unauthorized_client"
 	default:
 	}
+	message := apierror.ToProto(err).GetMessage()
+	if refusal, isRefusal := errors.AsType[*workload.Error](err); isRefusal {
+		statusCode, errorCode, message = refusal.GetStatusCode(), refusal.Code, refusal.Description
+	}
 	if _, _, isBasic := request.BasicAuth(); isBasic && statusCode == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", `Basic realm="tessaly"`)
 	}
-	description := strings.Map(replaceForbiddenCharacter, apierror.ToProto(err).GetMessage())
+	description := strings.Map(replaceForbiddenCharacter, message)
 	writeJSON(response, statusCode, map[string]string{"error": errorCode, "error_description": description})
 }
 

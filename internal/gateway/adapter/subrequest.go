@@ -8,6 +8,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (
@@ -88,7 +89,7 @@ func parseSubrequest(request *http.Request, parameters *checkParameters) (err er
 func handleSubrequest(response http.ResponseWriter, request *http.Request) {
 	var tokenString string
 	if values := request.Header["Authorization"]; len(values) == 1 {
-		tokenString = parseBearerToken(values[0])
+		tokenString = token.ParseBearer(values[0])
 	}
 	buffers := acquireBuffers()
 	defer buffers.release()

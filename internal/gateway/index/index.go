@@ -216,7 +216,7 @@ func (x *Index) fillToken(entry *tokenEntry, change *Change) {
 	entry.setCreatedSequence(change.sequence)
 	// A snapshot has whole entries, so no import is about to delete one of its tokens' revocations.
 	isRevokedInSnapshot := !change.isFromLog && entry.flags&flagRevoked != 0
-	if entry.profile = 0; !isRevokedInSnapshot && !x.isRevoked(entry, change.key.Name) {
+	if entry.profile = 0; !isRevokedInSnapshot && !x.isRevoked(entry, change.lineage.kind, change.key.Name) {
 		entry.profile = x.profiles.acquire(change.scopes, change.audiences, change.limits, change.lineage)
 	}
 	if change.rule != nil {

@@ -56,6 +56,18 @@ func (l *Lineage) readVarints(header uint64, reader *cellReader) {
 	}
 }
 
+func (t *profileTable) readKind(reference profileReference) validity.Kind {
+	var reader cellReader
+	t.open(&reader, reference)
+	for range reader.readUvarint() + reader.readUvarint() {
+		reader.readUvarint()
+	}
+	readLimits(&reader)
+	var lineage Lineage
+	lineage.readVarints(reader.readUvarint(), &reader)
+	return lineage.kind
+}
+
 // collectLineageFacts stores the ancestors' keys in dependencies, so that a pending revocation of one delays the check.
 func (x *Index) collectLineageFacts(lineage *Lineage, facts *validity.TokenFacts, dependencies []freshness.Key) {
 	facts.Kind = lineage.kind

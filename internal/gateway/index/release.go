@@ -15,8 +15,8 @@ type listSearch struct {
 
 // isRevoked reports whether a revocation covers an existing token until its expiry, so that no check reads its lists again.
 // It disregards the revocation of an imported token's ID, which a leader of 31139cc may delete just after it has put the row.
-func (x *Index) isRevoked(entry *tokenEntry, accountName []byte) bool {
-	facts := validity.TokenFacts{Exists: true}
+func (x *Index) isRevoked(entry *tokenEntry, kind validity.Kind, accountName []byte) bool {
+	facts := validity.TokenFacts{Exists: true, Kind: kind}
 	x.collectOwnerFacts(entry, accountName, &facts)
 	facts.Revoked = entry.flags&flagRevoked != 0 && !facts.MayBeImported()
 	return facts.IsRevoked()
@@ -44,7 +44,7 @@ func (x *Index) ReleaseRevokedLists() {
 		partition := &x.tokens.partitions[search.remainingCount]
 		for index := range partition.capacity() {
 			if entry := partition.getEntry(index); entry.flags&flagExists != 0 && entry.profile != 0 &&
-				x.isRevoked(entry, x.accounts.readNameOnce(x.accounts.getEntry(entry.account))) {
+				x.isRevoked(entry, x.profiles.readKind(entry.profile), x.accounts.readNameOnce(x.accounts.getEntry(entry.account))) {
 				x.releaseProfile(&entry.profile)
 			}
 		}

@@ -88,7 +88,5 @@ func (x *Index) AppendAllRules(rules []Rule) []Rule {
 func (x *Index) getRule(id token.ID) Rule {
 	var record Record
 	x.Lookup(&id, &record, new(Storage))
-	// The kind is in the profile, which is released if the account's tokens are revoked.
-	record.Facts.Kind = validity.KindFederationRule
 	return Rule{ID: id, Facts: record.Facts, Account: string(record.AccountName), AccountUID: record.AccountUID, Row: x.rules.byID[id].row}
 }

@@ -24,7 +24,7 @@ func (c *writeCall) classifyRequest() (err error) {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
 	}
 	// No program must come to rely on a field that another gateway would ignore.
-	if slices.ContainsFunc(c.operations, registry.ReliesOnPresenceField) {
+	if slices.ContainsFunc(c.operations, registry.NeedsUpgradedCluster) {
 		if err := topology.RequireUpgraded(c.writer.options.Topology.Get()); err != nil {
 			return err
 		}

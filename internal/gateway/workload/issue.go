@@ -1,0 +1,203 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/core/validity"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/topology"
+)
+
+// TokenResponse is the document of RFC 6749 section 5.1, with the token's ID and the commit time of its issuance.
+type TokenResponse struct {
+	AccessToken     string    `json:"access_token"`
+	IssuedTokenType string    `json:"issued_token_type,omitempty"`
+	TokenType       string    `json:"token_type"`
+	ExpiresIn       int64     `json:"expires_in"`
+	Scope           string    `json:"scope,omitempty"`
+	TokenID         string    `json:"token_id"`
+	CommitTime      time.Time `json:"commit_time"`
+}
+
+// credential is a parent that the caller has proven to hold. It may be invalid.
+type credential struct {
+	id            token.ID
+	kind          validity.Kind
+	principalName string
+	maxLifetime   time.Duration
+	// refusal is the error if it is not valid. It gives no reason, which only a caller with tessaly:check may learn.
+	refusal error
+}
+
+var (
+	errInvalidClient  = newError(codeInvalidClient, "client_secret is not a valid client secret of the account in client_id")
+	errInvalidSubject = newError(codeInvalidGrant, "subject_token is not a valid native token, or is not one of the account in client_id")
+)
+
+// identifySecret gives a malformed secret the zero ID, which has expired.
+func identifySecret(secret string, kind validity.Kind, refusal error) credential {
+	id, _ := token.Parse(secret)
+	return credential{
+		id: id, kind: kind, principalName: registry.TokenPrincipalPrefix + id.String(), maxLifetime: registry.DefaultTokenLifetime, refusal: refusal,
+	}
+}
+
+// IssueToken serves the form and the Authorization values of POST /oauth2/token. A refusal is an *Error.
+func (s *Service) IssueToken(ctx context.Context, form url.Values, authorization []string) (*TokenResponse, error) {
+	request, err := parseTokenRequest(form, authorization)
+	if err := cmp.Or(err, topology.RequireUpgraded(s.topology.Get())); err != nil {
+		time.Sleep(refusalDelay)
+		return nil, err
+	}
+	parents := []credential{identifySecret(request.clientSecret, validity.KindClientSecret, errInvalidClient)}
+	// RFC 6749 section 3.2.1 requires the authentication of a client that sends a secret with another grant.
+	if request.clientSecret != "" && request.subjectToken+request.assertion != "" {
+		if _, err := s.authenticate(ctx, parents[0], request.clientID); err != nil {
+			return nil, err
+		}
+	}
+	shard := AllShards
+	if request.subjectToken != "" {
+		parents[0] = identifySecret(request.subjectToken, validity.KindAccessToken, errInvalidSubject)
+	}
+	if request.assertion == "" {
+		_, shard = s.state.Lookup(parents[0].id)
+	}
+	var planned *issuance
+	err = s.confirmRefusal(ctx, shard, func() (err error) {
+		if request.assertion != "" {
+			parents, err = s.matchRules(ctx, request)
+		}
+		for _, parent := range parents {
+			if planned, err = s.planIssuance(request, parent); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.commitIssuance(ctx, planned)
+}
+
+func (s *Service) authenticate(ctx context.Context, client credential, account string) (record *index.Record, err error) {
+	_, shard := s.state.Lookup(client.id)
+	err = s.confirmRefusal(ctx, shard, func() (err error) {
+		record, err = s.findValidRecord(client, account)
+		return err
+	})
+	return record, err
+}
+
+// findValidRecord accepts any account if account is empty.
+func (s *Service) findValidRecord(parent credential, account string) (*index.Record, error) {
+	record, _ := s.state.Lookup(parent.id)
+	// In the parent's last second expires_in would be zero, which libraries read as no expiry.
+	result, _ := validity.DecideRecord(&record.Facts, s.state.ReadTime().Add(time.Second).UnixNano())
+	if result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE {
+		return nil, errQuarantined
+	}
+	if result != tessalyv1.CheckResult_CHECK_RESULT_VALID || record.Facts.Kind != parent.kind ||
+		account != "" && account != string(record.AccountName) {
+		return nil, parent.refusal
+	}
+	return record, nil
+}
+
+// issuance is a write that the index allows, and that has been charged to its parent's rate limit.
+type issuance struct {
+	parent   credential
+	request  *tessalyv1.IssueTokenRequest
+	response *TokenResponse
+}
+
+func (s *Service) planIssuance(request *tokenRequest, parent credential) (*issuance, error) {
+	record, err := s.findValidRecord(parent, request.clientID)
+	if err != nil {
+		return nil, err
+	}
+	write := &tessalyv1.IssueTokenRequest{Account: string(record.AccountName), ParentTokenId: parent.id.String()}
+	if write.Scopes, write.Audiences, err = selectLists(request, record); err != nil {
+		return nil, err
+	}
+	key := limiterKey{rootID: parent.id}
+	if ancestors := record.Lineage.GetAncestors(); len(ancestors) > 0 {
+		key = limiterKey{rootID: ancestors[0], isDescendant: true}
+	}
+	if !s.limiter.tryAcquire(key, time.Now()) {
+		return nil, newError(codeRateLimited, "the credential obtains over %d tokens a second; reuse each until it expires", issuancesPerSecond)
+	}
+	now, lifetime := s.state.ReadTime(), parent.maxLifetime
+	lifetime = min(lifetime, cmp.Or(request.maxLifetime, lifetime), cmp.Or(s.topology.GetMaxTokenLifetime(), lifetime))
+	secret, id := token.Generate(parent.id.Slot(), min(token.ExpiryAt(now.Add(lifetime)), parent.id.Expiry()))
+	write.TokenId, write.LifetimeSeconds = id.String(), uint32(max(id.Expiry().Time().Sub(now)/time.Second, 1))
+	response := &TokenResponse{
+		AccessToken: secret, TokenType: "Bearer", ExpiresIn: int64(write.GetLifetimeSeconds()), TokenID: write.GetTokenId(),
+		Scope: strings.Join(validity.ComputeEffectiveScopes(record.AccountScopes, write.GetScopes()), " "),
+	}
+	if request.isExchange {
+		response.IssuedTokenType = typeAccessToken
+	}
+	return &issuance{parent: parent, request: write, response: response}, nil
+}
+
+func selectLists(request *tokenRequest, record *index.Record) (scopes, audiences []string, err error) {
+	parent := registry.Parent{
+		Kind: record.Facts.Kind, AncestorCount: len(record.Lineage.GetAncestors()), Scopes: record.TokenScopes, Audiences: record.Audiences,
+	}
+	if err := parent.CheckEligible(); err != nil {
+		return nil, nil, newError(codeInvalidGrant, "%v", err)
+	}
+	scopes, scopeErr := parent.SelectScopes(request.scopes)
+	audiences, audienceErr := parent.SelectAudiences(request.audiences)
+	if err := convertListErrors(scopeErr, audienceErr); err != nil || len(scopes) == 0 {
+		return nil, audiences, err
+	}
+	// The parent may name scopes that its account has lost since.
+	granted := validity.ComputeEffectiveScopes(record.AccountScopes, scopes)
+	if len(granted) < max(len(request.scopes), 1) {
+		missing := slices.DeleteFunc(slices.Clone(scopes), func(scope string) bool { return slices.Contains(granted, scope) })
+		return nil, nil, newError(codeInvalidScope, "account=%q lacks the scopes %v", record.AccountName, missing)
+	}
+	return granted, audiences, nil
+}
+
+func (s *Service) commitIssuance(ctx context.Context, planned *issuance) (*TokenResponse, error) {
+	parent, account := planned.parent, planned.request.GetAccount()
+	operation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: planned.request}}
+	planned.request.RequestId = requestid.Generate(operation)
+	result, err := s.state.Write(ctx, buildPrincipal(parent.principalName, account, registry.PermissionWrite, parent.id), operation)
+	if err != nil {
+		return nil, s.convertRejection(ctx, parent, err)
+	}
+	planned.response.CommitTime = result.GetCommitTime().AsTime()
+	return planned.response, nil
+}
+
+// convertRejection returns the OAuth error for the failure of an issuance, which usually shows that the index was behind.
+func (s *Service) convertRejection(ctx context.Context, parent credential, failure error) error {
+	switch apierror.ReasonOf(failure) {
+	case tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+		return newError(codeUnauthorizedClient, "%v", failure)
+	case tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND:
+		_, shard := s.state.Lookup(parent.id)
+		if err := s.state.Synchronize(ctx, shard); err != nil {
+			return err
+		}
+		_, err := s.findValidRecord(parent, "")
+		return cmp.Or(err, failure)
+	default:
+		return failure
+	}
+}

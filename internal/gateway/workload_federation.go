@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/gateway/workload"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func (g *Gateway) authenticateRuleManager(ctx context.Context) (*nodepb.Principal, error) {
+	principal, err := g.Authenticate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	access := registry.NewAccess(principal)
+	return principal, g.metrics.denials.recordError(principal.GetName(), access.RequireOperator("manage federation rules"))
+}
+
+func (s registryService) CreateFederationRule(ctx context.Context, request *tessalyv1.CreateFederationRuleRequest) (*tessalyv1.WriteResult, error) {
+	operator, err := s.gateway.authenticateRuleManager(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.gateway.workloads.CreateRule(ctx, operator, request)
+}
+
+func (s registryService) RevokeFederationRule(ctx context.Context, request *tessalyv1.RevokeFederationRuleRequest) (*tessalyv1.WriteResult, error) {
+	operator, err := s.gateway.authenticateRuleManager(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.gateway.workloads.RevokeRule(ctx, operator, request.GetName())
+}
+
+func (s registryService) ListFederationRules(
+	ctx context.Context, request *tessalyv1.ListFederationRulesRequest,
+) (*tessalyv1.ListFederationRulesResponse, error) {
+	if _, err := s.gateway.authenticateRuleManager(ctx); err != nil {
+		return nil, err
+	}
+	listing, err := s.gateway.beginListing("federation rules", request.GetPageSize(), request.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	rules, err := s.gateway.workloads.ListRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rules = slices.DeleteFunc(rules, func(rule *tessalyv1.FederationRuleRecord) bool { return workload.FormatRuleKey(rule) <= listing.after })
+	count := countFittingMessages(rules[:min(len(rules), int(listing.pageSize))], registry.MaxPageBytes)
+	response := &tessalyv1.ListFederationRulesResponse{Rules: rules[:count]}
+	if count < len(rules) {
+		response.NextPageToken = listing.encodePageToken(workload.FormatRuleKey(rules[count-1]))
+	}
+	return response, nil
+}
