@@ -806,12 +806,14 @@ func (*ReadRequest_ListTokens) isReadRequest_Query() {}
 
 // ListAccountsQuery selects the first limit accounts in [start, end). An empty end is unbounded.
 type ListAccountsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The documents count towards max_list_size.
+	IncludeDocuments bool `protobuf:"varint,4,opt,name=include_documents,json=includeDocuments,proto3" json:"include_documents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAccountsQuery) Reset() {
@@ -863,6 +865,13 @@ func (x *ListAccountsQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListAccountsQuery) GetIncludeDocuments() bool {
+	if x != nil {
+		return x.IncludeDocuments
+	}
+	return false
 }
 
 type ListTokensQuery struct {
@@ -937,9 +946,11 @@ type ReadResponse struct {
 	// The size of a response that exceeds max_response_size. No other field is then set.
 	RequiredSize uint64 `protobuf:"varint,5,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
 	// max_list_size has ended the listing, so further records may follow.
-	Truncated     bool `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Truncated bool `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Confirms ListAccountsQuery.include_documents, which an earlier release ignores.
+	IncludesDocuments bool `protobuf:"varint,7,opt,name=includes_documents,json=includesDocuments,proto3" json:"includes_documents,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1010,6 +1021,13 @@ func (x *ReadResponse) GetRequiredSize() uint64 {
 func (x *ReadResponse) GetTruncated() bool {
 	if x != nil {
 		return x.Truncated
+	}
+	return false
+}
+
+func (x *ReadResponse) GetIncludesDocuments() bool {
+	if x != nil {
+		return x.IncludesDocuments
 	}
 	return false
 }
@@ -2056,11 +2074,8 @@ func (x *LogProbe) GetReceivedSequence() uint64 {
 }
 
 type LogProbeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each replaces the call's earlier probe of its shard, and gets a reply.
-	Probes []*LogProbe `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
-	// Unless it is zero, the request also repeats the last probe of every other shard, which gets a reply only if that has changed.
-	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Probes        []*LogProbe            `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2102,14 +2117,7 @@ func (x *LogProbeRequest) GetProbes() []*LogProbe {
 	return nil
 }
 
-func (x *LogProbeRequest) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-// LogProbeResponse may lack the replies to the last probes if it is large and has no round.
+// LogProbeResponse may lack the replies to the last probes if it is large.
 type LogProbeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*ProbeReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -2118,10 +2126,8 @@ type LogProbeResponse struct {
 	// The store's own incarnation, and the highest of each other store that it knows. They apply to this and
 	// all later responses of the call, and are omitted unless they have changed.
 	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// That of the request. Zero from a version that answers only the probes in the request.
-	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogProbeResponse) Reset() {
@@ -2173,13 +2179,6 @@ func (x *LogProbeResponse) GetKnownIncarnations() map[uint64]uint64 {
 		return x.KnownIncarnations
 	}
 	return nil
-}
-
-func (x *LogProbeResponse) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
 }
 
 // ProbeReply is a freshness.ProbeReply. One without voters is a refusal.
@@ -3113,22 +3112,24 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	" \x01(\x04R\x0fmaxResponseSize\x12\"\n" +
 	"\rmax_list_size\x18\v \x01(\x04R\vmaxListSize\x12%\n" +
 	"\x0eomits_document\x18\f \x01(\bR\romitsDocumentB\a\n" +
-	"\x05query\"Q\n" +
+	"\x05query\"~\n" +
 	"\x11ListAccountsQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"g\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
+	"\x11include_documents\x18\x04 \x01(\bR\x10includeDocuments\"g\n" +
 	"\x0fListTokensQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12$\n" +
 	"\x0eafter_token_id\x18\x02 \x01(\tR\fafterTokenId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf2\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa1\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12/\n" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
 	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"n\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\x12-\n" +
+	"\x12includes_documents\x18\a \x01(\bR\x11includesDocuments\"n\n" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
 	"\alookups\x18\x02 \x03(\v2\x1e.tessaly.node.v1.RequestLookupR\alookupsJ\x04\b\x03\x10\x04\"\x83\x01\n" +
@@ -3227,15 +3228,13 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\x06R\bbaseHash\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
-	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"Z\n" +
+	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"D\n" +
 	"\x0fLogProbeRequest\x121\n" +
-	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xab\x02\n" +
+	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\"\x95\x02\n" +
 	"\x10LogProbeResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\areplies\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12g\n" +
-	"\x12known_incarnations\x18\x03 \x03(\v28.tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntryR\x11knownIncarnations\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\x1aD\n" +
+	"\x12known_incarnations\x18\x03 \x03(\v28.tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
