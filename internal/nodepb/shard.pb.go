@@ -2074,8 +2074,11 @@ func (x *LogProbe) GetReceivedSequence() uint64 {
 }
 
 type LogProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Probes        []*LogProbe            `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each replaces the call's earlier probe of its shard, and gets a reply.
+	Probes []*LogProbe `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
+	// Unless it is zero, the request also repeats the last probe of every other shard, which gets a reply only if that has changed.
+	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2117,7 +2120,14 @@ func (x *LogProbeRequest) GetProbes() []*LogProbe {
 	return nil
 }
 
-// LogProbeResponse may lack the replies to the last probes if it is large.
+func (x *LogProbeRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// LogProbeResponse may lack the replies to the last probes if it is large and has no round.
 type LogProbeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*ProbeReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -2126,8 +2136,10 @@ type LogProbeResponse struct {
 	// The store's own incarnation, and the highest of each other store that it knows. They apply to this and
 	// all later responses of the call, and are omitted unless they have changed.
 	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the request. Zero from a version that answers only the probes in the request.
+	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogProbeResponse) Reset() {
@@ -2179,6 +2191,13 @@ func (x *LogProbeResponse) GetKnownIncarnations() map[uint64]uint64 {
 		return x.KnownIncarnations
 	}
 	return nil
+}
+
+func (x *LogProbeResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // ProbeReply is a freshness.ProbeReply. One without voters is a refusal.
@@ -3228,13 +3247,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\x12\x1b\n" +
 	"\tbase_hash\x18\x05 \x01(\x06R\bbaseHash\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
-	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"D\n" +
+	"\x11received_sequence\x18\a \x01(\x04R\x10receivedSequence\"Z\n" +
 	"\x0fLogProbeRequest\x121\n" +
-	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\"\x95\x02\n" +
+	"\x06probes\x18\x01 \x03(\v2\x19.tessaly.node.v1.LogProbeR\x06probes\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xab\x02\n" +
 	"\x10LogProbeResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.ProbeReplyR\areplies\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12g\n" +
-	"\x12known_incarnations\x18\x03 \x03(\v28.tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
+	"\x12known_incarnations\x18\x03 \x03(\v28.tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntryR\x11knownIncarnations\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
