@@ -85,7 +85,8 @@ func callRestoreCopies[Request, Response any](ctx context.Context, vault *vaultC
 
 // selectCopy returns a client that calls only the copy at index.
 func (s *restoreSession) selectCopy(index int) *vaultClient {
-	return &vaultClient{role: s.vault.role, copies: s.vault.copies[index : index+1]}
+	copies := s.vault.copies
+	return &vaultClient{role: s.vault.role, copies: copies[index : index+1], alternatives: slices.Concat(copies[:index], copies[index+1:])}
 }
 
 // selectError prefers a copy's refusal to another's silence.

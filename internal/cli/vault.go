@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/base/clock"
@@ -103,6 +104,8 @@ func (app *application) loadVaultNodeConfig() (*setup.Config, error) {
 type vaultClient struct {
 	role   pki.Role
 	copies []*vaultCopy
+	// alternatives are the copies that the caller asks if these fail.
+	alternatives []*vaultCopy
 }
 
 // vaultCopy holds the profile's endpoints of one zone.
@@ -179,12 +182,25 @@ func callVaultCopies[T any](ctx context.Context, c *vaultClient, call func(conte
 	hasOtherResult := func(result copyResult[T]) bool {
 		return result.err == nil || !strings.Contains(result.err.Error(), "handshake failed: "+context.DeadlineExceeded.Error())
 	}
+	c.connectAlternatives()
 	for start := time.Now(); ; {
 		results := callVaultCopiesOnce(ctx, c, call)
-		if slices.ContainsFunc(results, hasOtherResult) || time.Since(start) > slowHandshakeTimeout || !wakeup.Sleep(ctx, recoveryPollInterval) {
+		if slices.ContainsFunc(results, hasOtherResult) || c.connectAlternatives() ||
+			time.Since(start) > slowHandshakeTimeout || !wakeup.Sleep(ctx, recoveryPollInterval) {
 			return results
 		}
 	}
+}
+
+// connectAlternatives starts their handshakes, and reports whether one has finished.
+func (c *vaultClient) connectAlternatives() (isAnyReady bool) {
+	for _, alternative := range c.alternatives {
+		for _, connection := range alternative.connections {
+			connection.Connect()
+			isAnyReady = isAnyReady || connection.GetState() == connectivity.Ready
+		}
+	}
+	return isAnyReady
 }
 
 func callVaultCopiesOnce[T any](ctx context.Context, c *vaultClient, call func(context.Context, grpc.ClientConnInterface) (T, error)) []copyResult[T] {
