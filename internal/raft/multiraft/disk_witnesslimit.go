@@ -162,6 +162,8 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active)); err != nil {
 		return err
 	}
+	// After a cut, the receiver's own stream can take a whole connection timeout longer to reopen.
+	h.recordContact(h.getPeer(storeID), new(time.Now()))
 	request := &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID), Limit: &nodepb.WitnessLimit{
 		Active: limit.Active, StoreIds: limit.StoreIds, RequiresVerification: true,
 	}}

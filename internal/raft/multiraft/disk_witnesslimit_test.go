@@ -155,3 +155,19 @@ func TestUnverifiedReplicaMayHaveASealedCopyUntilSealsExpire(t *testing.T) {
 	rebooted.mutex.Unlock()
 	require.Zero(t, rebooted.Inspect().RemainingSealLifetime)
 }
+
+func TestReplyOfALostVoterWithdrawsTheLimit(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	holder, sender, witness := c.stores[1], c.stores[2], c.stores[3]
+	stalledLink := witness.host.getPeer(sender.id).controlLink
+	stalledLink.sendMutex.Lock()
+	defer stalledLink.sendMutex.Unlock()
+	c.waitForExclusion(true)
+
+	waitUntil(t, "the limit is withdrawn", func() bool {
+		err := sender.host.sendWitnessLimit(t.Context(), witness.id, new(nodepb.WitnessLimit))
+		return err == nil && !ExcludesWitness(holder.getReplica().Inspect(), sender.id, witness.id)
+	})
+}

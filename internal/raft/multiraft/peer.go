@@ -46,7 +46,7 @@ type peer struct {
 	isInspecting atomic.Bool
 
 	creationTime time.Time
-	// contactTime is that of the peer's last health report or InspectReplicas call. It is nil before the first, and the
+	// contactTime is that of the peer's last health report, InspectReplicas call or reply. It is nil before the first, and the
 	// zero time once the peer's streams have ended.
 	contactTime atomic.Pointer[time.Time]
 	// isSendingLimit is set while updateWitnessLimits calls the peer.
