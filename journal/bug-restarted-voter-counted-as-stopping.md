@@ -26,6 +26,14 @@ A cannot tell that from a C that is cut off and still vouches for the limit. Two
 | The simulation starts the outage only once every limit is withdrawn. That seed then passes. | The outage is real, so the precondition would loosen the test. |
 | No limits, so that a store can always seal. | `trust-disk` during a zone's outage, its main use, would always need `--witness-stopped` or 21 minutes. |
 
-**Tests.** `TestVoterThatHasRestartedCountsAsFailed`, `TestVerificationEndsTheStopOfAnEarlierRelease`, and the simulation without the wait.
+**A third seed, and the checker.** Seed 9 of the 40 that always run hit this after an unrelated change had shifted its schedule. B was cut off until 9.89 s, and A heard its first
+health report at 10.48 s, because B's dial had begun during the cut. C failed at 10.27 s. But B had answered one of A's calls at 10.01 s, which did not count as contact. It does now.
+(Log lines for this diagnosis changed the schedule; the builtin `println` did not.)
+
+That shortens the window and cannot close it, so the checker demanded more than any safe store can do, and each change had a chance of 1 in 18 to fail a seed of the 40.
+It now keeps the outage's timing, and excuses only a store that logs this very reason, once. It then requires a recovery, and that the same fault passes 3 s later.
+It therefore catches a limit that is never withdrawn or is given to a failed voter, but no longer a withdrawal that is only late by under 3 s.
+
+**Tests.** `TestReplyOfALostVoterWithdrawsTheLimit`, `TestVoterThatHasRestartedCountsAsFailed`, `TestVerificationEndsTheStopOfAnEarlierRelease`, and the simulation without the wait.
 
 **Cost.** Nine bytes in the header of each call between stores. Earlier releases ignore them.

@@ -34,6 +34,8 @@ type server struct {
 	isSuperseded bool
 	// restartsIfSuperseded lets the store restart once, as under a supervisor, after a peer has named a later incarnation.
 	restartsIfSuperseded bool
+	// hasLoggedNoSeal is set when a witness limit prevents a seal.
+	hasLoggedNoSeal bool
 	// configFile is set for the second machine of a node.
 	configFile string
 }
@@ -132,11 +134,11 @@ func (r *run) startServers(servers ...*server) {
 			defer close(exited)
 			configuration, err := config.LoadNode(cmp.Or(started.configFile, r.directory.NodeConfigFile(started.Name)))
 			if err == nil {
-				err = node.Run(ctx, configuration, slog.New(r.logger.Handler()))
+				err = node.Run(ctx, configuration, slog.New(sealLogHandler{r.logger.Handler(), started}))
 			}
 			if ctx.Err() == nil && started.restartsIfSuperseded && !started.isSuperseded && strings.Contains(fmt.Sprint(err), "newer than this process") {
 				started.restartsIfSuperseded = false
-				err = node.Run(ctx, configuration, slog.New(r.logger.Handler()))
+				err = node.Run(ctx, configuration, slog.New(sealLogHandler{r.logger.Handler(), started}))
 			}
 			if ctx.Err() == nil && !started.isSuperseded {
 				now := r.getTrueTime()

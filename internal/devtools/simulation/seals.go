@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// rebootsInOutageFault and missedBootstrapFault require service, so each runs without other faults.
 	rebootsInOutageFault = "reboots-in-outage"
 	missedBootstrapFault = "missed-bootstrap"
+	// withdrawalBound is the time after a recovery in which every witness limit must be withdrawn. It exceeds the longest stall.
+	withdrawalBound = 3 * time.Second
 )
 
 // shutDown stops the process in order, and then turns the machine off.
@@ -61,18 +64,53 @@ func (r *run) rebootDuringOutage() bool {
 	if !r.waitForRecovery() || hasChance(30) && (!r.restartTwoZones() || !r.waitForRecovery()) {
 		return false
 	}
-	absent := pick(zones)
+	hasServed, isUnsealed := r.rebootWithoutZone(pick(zones), true)
+	if !isUnsealed {
+		return hasServed
+	}
+	// The zone has failed before a withdrawal could reach it, and then no seal is safe. The same must not happen later.
+	if !r.waitForRecovery() {
+		return false
+	}
+	time.Sleep(withdrawalBound)
+	hasServed, _ = r.rebootWithoutZone(pick(zones), false)
+	return hasServed
+}
+
+// rebootWithoutZone ends early with isUnsealed if mayHoldLimit is set, and a store logs that a witness limit has prevented its seal.
+func (r *run) rebootWithoutZone(absent string, mayHoldLimit bool) (hasServed, isUnsealed bool) {
 	defer r.startOutage(r.selectStores(absent))()
 	for range 1 + rand.IntN(3) {
-		restart := r.rebootInOrder(r.selectStores(pick(listOtherZones(absent)))[0])
+		rebooted := r.selectStores(pick(listOtherZones(absent)))[0]
+		rebooted.hasLoggedNoSeal = false
+		restart := r.rebootInOrder(rebooted)
 		pauseBriefly()
-		restart()
+		if restart(); mayHoldLimit && rebooted.hasLoggedNoSeal {
+			return false, true
+		}
 		isVerified := r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, listOtherZones(absent), nil) })
 		if !isVerified || !r.requireServiceWithout(absent) {
-			return false
+			return false, false
 		}
 	}
-	return true
+	return true, false
+}
+
+// sealLogHandler sets hasLoggedNoSeal.
+type sealLogHandler struct {
+	slog.Handler
+	server *server
+}
+
+func (h sealLogHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == "leaving no seal, because a failed voter may hold a witness limit" {
+		h.server.hasLoggedNoSeal = true
+	}
+	return h.Handler.Handle(ctx, record)
+}
+
+func (h sealLogHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return sealLogHandler{h.Handler.WithAttrs(attributes), h.server}
 }
 
 func (r *run) reuseSealedDisk(target *server) func() {
