@@ -13,6 +13,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -21,7 +22,6 @@ import (
 	"github.com/tessaly/registry/internal/store/overlay"
 	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/store/storepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 const (
@@ -30,11 +30,8 @@ const (
 	targetProposalBytes = 256 << 10
 	// maxEntryBytes leaves room for the earlier entries of a proposal.
 	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
-	// tickInterval is the period of roster checks, and of sweep steps while rows are due.
+	// tickInterval is the period of roster checks.
 	tickInterval = 40 * time.Millisecond
-	// idleInterval is the period of sweep steps otherwise. A step commits an entry even if it is empty,
-	// which tells readers and the vault that the shard is idle and not lagging.
-	idleInterval = time.Second
 	// The leaders of a cluster cache cachedRowCount rows in 24 MiB, and each at most a minCacheDivisor-th of them.
 	cachedRowCount  = 128 << 10
 	minCacheDivisor = 12
@@ -72,7 +69,7 @@ type leader struct {
 
 	index         indexAccount
 	sweeper       registry.Sweeper
-	nextSweepTime time.Duration
+	sweepSchedule sweepSchedule
 	// wildcardSearches get every evaluated entry.
 	wildcardSearches []*registry.WildcardSearch
 }
@@ -146,6 +143,8 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 func (l *leader) run(ctx context.Context) {
 	ticker := clock.NewTicker(tickInterval)
 	defer ticker.Stop()
+	backlogTimer := time.NewTimer(maxBacklogInterval)
+	defer backlogTimer.Stop()
 	var appliedChanged <-chan struct{}
 	for ctx.Err() == nil {
 		isTick := false
@@ -154,6 +153,7 @@ func (l *leader) run(ctx context.Context) {
 			return
 		case <-l.handedOver:
 		case <-appliedChanged:
+		case <-backlogTimer.C:
 		case <-ticker.C:
 			ticker.Advance()
 			isTick = true
@@ -169,7 +169,9 @@ func (l *leader) run(ctx context.Context) {
 			l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
 			l.index.decayRecentGrowth(l.options.Clock.Monotonic())
 			l.proposeRoster()
-			l.proposeSweepStep()
+		}
+		if isTick || l.sweepSchedule.hasBacklog {
+			l.proposeSweepStep(backlogTimer)
 		}
 		l.mutex.Unlock()
 		l.replica.store.host.Flush()
@@ -247,25 +249,6 @@ func (l *leader) proposeRoster() {
 	}
 }
 
-func (l *leader) proposeSweepStep() {
-	now := l.options.Clock.Monotonic()
-	if now < l.nextSweepTime || l.overlay.ByteCount() >= maxInFlightBytes[PriorityBackground] {
-		return
-	}
-	// Half a tick keeps the period from rounding up to the following tick.
-	l.nextSweepTime = now + idleInterval - tickInterval/2
-	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
-		isShortOfSpace, _, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
-		l.sweeper.IsShortOfCapacity = isShortOfSpace || now < time.Duration(l.replica.earlySweepEndTime.Load())
-		l.sweeper.IsClusterUpgraded = topology.IsUpgraded(l.options.Topology.Get())
-		outcome, hasMore, err := l.sweeper.Step(reader, environment, now)
-		if hasMore {
-			l.nextSweepTime = now
-		}
-		return outcome, err
-	})
-}
-
 // proposeOwnEntry proposes an entry that nobody waits for, and reports whether it entered the log.
 func (l *leader) proposeOwnEntry(evaluate func(registry.Reader, registry.Environment) (registry.Outcome, error)) bool {
 	proposal := &pendingProposal{position: l.position}
@@ -333,6 +316,9 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
 	proposal.decoded = append(proposal.decoded, entry)
 	l.index.recordEntry(entry)
+	if l.sweepSchedule.recordEntry(entry); l.sweepSchedule.isOwed() {
+		wakeup.Signal(l.handedOver)
+	}
 	for _, search := range l.wildcardSearches {
 		search.AddEntry(entry)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxSweepRecords bounds the records that each of a sweep step's scans removes.
+	// MaxSweepRecords bounds the records that each of a sweep step's scans removes, unless Sweeper.OwedRecordCount is higher.
 	MaxSweepRecords = 256
 	// watermarkInterval is the least time between two advances of the watermark.
 	watermarkInterval = 5 * time.Second
@@ -31,6 +31,8 @@ type Sweeper struct {
 	IsShortOfCapacity bool
 	// IsClusterUpgraded is set if every node has reached logentry.FormatLevel.
 	IsClusterUpgraded bool
+	// OwedRecordCount raises the next step's limit of tokens, revocations and deleted accounts.
+	OwedRecordCount int
 
 	isStarted bool
 	// accountedThrough is the monotonic time up to which elapsed time has advanced the watermark.
@@ -42,8 +44,9 @@ type Sweeper struct {
 type sweepStep struct {
 	transaction
 	Environment
-	cursor *logentry.SweepCursorRow
-	// hasMore is true if a scan stopped at MaxSweepRecords.
+	cursor      *logentry.SweepCursorRow
+	recordLimit int
+	// hasMore is true if a scan stopped at its limit.
 	hasMore bool
 }
 
@@ -53,6 +56,7 @@ type sweepStep struct {
 func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime time.Duration) (outcome Outcome, hasMore bool, err error) {
 	environment.Limits = environment.Limits.withDefaults()
 	step := &sweepStep{transaction: transaction{reader: reader}, Environment: environment, cursor: new(logentry.SweepCursorRow)}
+	step.recordLimit = max(s.OwedRecordCount, MaxSweepRecords)
 	cursorKey := logentry.SingletonKey(logentry.KindSweepCursor)
 	step.getRow(cursorKey, step.cursor)
 
@@ -149,8 +153,8 @@ func (s *sweepStep) removeExpiredTokens() {
 	// An ID starts with its expiry.
 	collectExpired := func(kind logentry.Kind, cursor []byte) []*logentry.Row {
 		start := logentry.SingletonKey(kind)
-		rows := s.collectRows(start, cursor, binary.BigEndian.AppendUint32(bytes.Clone(start), uint32(watermark)+1), MaxSweepRecords)
-		s.hasMore = s.hasMore || len(rows) == MaxSweepRecords
+		rows := s.collectRows(start, cursor, binary.BigEndian.AppendUint32(bytes.Clone(start), uint32(watermark)+1), s.recordLimit)
+		s.hasMore = s.hasMore || len(rows) == s.recordLimit
 		return rows
 	}
 	for _, row := range collectExpired(logentry.KindTokenMarker, s.cursor.GetMarkerKey()) {
@@ -198,8 +202,8 @@ func (s *sweepStep) removeAccountRows(name string, uid uint64) {
 func (s *sweepStep) removeDeletedAccounts() {
 	start := logentry.SingletonKey(logentry.KindDeletedAccount)
 	end := logentry.DeletedAccountKey(max(s.CommitTime-int64(s.Limits.DeletedAccountRetention), 0), "", 0)
-	budget := MaxSweepRecords
-	rows := s.collectRows(start, s.cursor.GetDeletedAccountKey(), end, MaxSweepRecords)
+	budget := s.recordLimit
+	rows := s.collectRows(start, s.cursor.GetDeletedAccountKey(), end, s.recordLimit)
 	for _, row := range rows {
 		key := s.parseKey(row.GetKey())
 		name := string(key.Name)
@@ -220,7 +224,7 @@ func (s *sweepStep) removeDeletedAccounts() {
 		s.deleteRow(row.GetKey())
 		s.cursor.DeletedAccountKey, s.cursor.TokenKey = computeSuccessor(row.GetKey()), nil
 	}
-	s.hasMore = s.hasMore || len(rows) == MaxSweepRecords
+	s.hasMore = s.hasMore || len(rows) == s.recordLimit
 }
 
 // removeAccountTokens removes at most limit tokens of a UID, and returns their number.

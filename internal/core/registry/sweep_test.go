@@ -135,3 +135,18 @@ func TestWrongClocksAtOneTimeCannotAdvanceTheFirstWatermark(t *testing.T) {
 		require.WithinDuration(t, startTime.Add(30*time.Minute), f.getWatermark(), time.Second, name)
 	}
 }
+
+func TestSweepStepRemovesTheOwedRecords(t *testing.T) {
+	f := newFixture(t)
+	f.sweep()
+	f.write(createAccount("a"))
+	const owedCount = registry.MaxSweepRecords + 50
+	f.issueWithDocuments("a", owedCount+1, time.Minute)
+	f.advanceTime(2 * time.Hour)
+	f.sweeper.OwedRecordCount = owedCount
+	// The first step advances the watermark.
+	for _, expected := range []int{owedCount + 1, 1, 0} {
+		f.stepSweep()
+		require.Equal(t, expected, f.Rows.Count(logentry.KindToken))
+	}
+}
