@@ -51,6 +51,24 @@ Comparing the most likely times instead would refuse every token's writes wherev
 (`TestFenceOutlastsADeadlineThatTheClocksProlong`, `TestUnansweredCompletionIsNotAcknowledgedWhileTheClocksDisagree`).
 A further test restarted the revoking gateway, which then knew no span. So it must also have an agreed time.
 
+## A leader that returns
+
+An independent model-run test held a write on its way to store A, moved the shard to B, revoked the admin token, and moved the shard back. Only B had the fence, and A committed the write
+about 110 ms after the revocation had returned. The gateway checks the token again for each new leader, but cannot recall what it has sent.
+
+| Option | Verdict |
+|---|---|
+| Every replica gets the fence | Not built. A revocation would wait for stores that are down, and a restart loses the fence anyway. |
+| A new leader fences every token | Not built. It relies on the clocks, and adds 100 ms to every change of leader. |
+| **A write names the term of its route, and a leader refuses any other** | Chosen |
+
+The token is checked after that term began, so a later withdrawal is fenced in that term or in a later one, which the write cannot commit in. A store that restarts has a new term too.
+The field is set where every attempt is built, so it covers local stores, streams, batches and prefixes. Restores and imports are for operators, whom no fence concerns.
+
+**Tests.** `TestNoWriteOfARevokedAdminTokenCommitsAtAReturningLeader`, on processes, failed in 3 of 3 runs before the fix. `TestWriteThatWasAuthorizedInAnEarlierTermIsNotEvaluated` covers the leader.
+
+**Cost.** About 3 bytes per write. The bug remains for a gateway or a store of an earlier release.
+
 ## Operators, expiry and overlapping withdrawals
 
 | Case | Fix | Not chosen |

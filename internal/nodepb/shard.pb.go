@@ -166,8 +166,11 @@ type WriteRequest struct {
 	// The shard's last commit time that the gateway knew at arrival_time, or zero. If the commit time would exceed it by more than
 	// registry.MaxKnownCommitAge, the call fails with DEADLINE_EXCEEDED.
 	KnownCommitTime int64 `protobuf:"fixed64,41,opt,name=known_commit_time,json=knownCommitTime,proto3" json:"known_commit_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A term whose leader was elected before the gateway's check of the credential. The leader of any other term may lack a fence,
+	// so there a call with an authorization_deadline fails with UNAVAILABLE. Zero sets no limit.
+	AuthorizationTerm uint64 `protobuf:"varint,50,opt,name=authorization_term,json=authorizationTerm,proto3" json:"authorization_term,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -308,6 +311,13 @@ func (x *WriteRequest) GetHasChosenId() bool {
 func (x *WriteRequest) GetKnownCommitTime() int64 {
 	if x != nil {
 		return x.KnownCommitTime
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetAuthorizationTerm() uint64 {
+	if x != nil {
+		return x.AuthorizationTerm
 	}
 	return 0
 }
@@ -3071,7 +3081,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
 	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\x12#\n" +
-	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\xd7\x05\n" +
+	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\x86\x06\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -3092,7 +3102,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x15token_generation_time\x18\x1b \x01(\x10R\x13tokenGenerationTime\x12#\n" +
 	"\rattempt_nonce\x18# \x01(\x06R\fattemptNonce\x12\"\n" +
 	"\rhas_chosen_id\x18( \x01(\bR\vhasChosenId\x12*\n" +
-	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\"G\n" +
+	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\x12-\n" +
+	"\x12authorization_term\x182 \x01(\x04R\x11authorizationTerm\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +

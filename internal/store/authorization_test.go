@@ -35,6 +35,25 @@ func TestWriteThatWasAuthorizedBeforeARevocationIsNotEvaluated(t *testing.T) {
 	requireCode(t, codes.Unavailable, err)
 }
 
+func TestWriteThatWasAuthorizedInAnEarlierTermIsNotEvaluated(t *testing.T) {
+	c := startCluster(t, nil)
+	leader := c.waitForLeader(0)
+	request := buildRequest(t, buildCreateAccount("account", nil))
+	request.AuthorizationDeadline, request.AuthorizationTerm = time.Now().Add(time.Hour).UnixNano(), leader.store.ReadConfirmableTerm(0)
+	other := c.listOtherNodes(leader)[0]
+	c.transferLeadership(leader, other)
+	c.transferLeadership(other, leader)
+	_, err := leader.shards.Write(newContext(t), request)
+	requireCode(t, codes.Unavailable, err)
+
+	waitUntil(t, "a write of the current term commits", func() bool {
+		current := c.waitForLeader(0)
+		request.AuthorizationTerm = current.store.ReadConfirmableTerm(0)
+		response, err := current.shards.Write(newContext(t), request)
+		return err == nil && response.GetResults()[0].GetError() == nil
+	})
+}
+
 func TestWriteFromBeforeABackwardClockStepIsNotEvaluated(t *testing.T) {
 	leader := startCluster(t, nil).waitForLeader(0)
 	request := buildRequest(t, buildCreateAccount("account", nil))

@@ -120,8 +120,17 @@ func (s *Store) isAuthorizationStale(request *nodepb.WriteRequest, receiveTime t
 		return true
 	}
 	deadline := request.GetAuthorizationDeadline()
-	return deadline != 0 && (s.options.MajorityTime.Read().Earliest > deadline ||
+	return deadline != 0 && (s.options.MajorityTime.Read().Earliest > deadline || s.mayLackFence(request) ||
 		s.authorizationFences.isFenced(s.options.Clock.Monotonic(), request.GetPrincipal(), deadline, receiveTime))
+}
+
+// mayLackFence reports whether another store may have led the shard, and received a fence, since the request's credential was checked.
+func (s *Store) mayLackFence(request *nodepb.WriteRequest) bool {
+	if request.GetAuthorizationTerm() == 0 {
+		return false
+	}
+	running, err := s.findLeader(request.GetShard())
+	return err != nil || running.term != request.GetAuthorizationTerm()
 }
 
 func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.CompleteRevocationRequest) (*nodepb.CompleteRevocationResponse, error) {

@@ -61,12 +61,13 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 	}
 }
 
-func (p *forwardedPart) buildRequest() *nodepb.WriteRequest {
+func (p *forwardedPart) buildRequest(leader *routing.Route) *nodepb.WriteRequest {
 	s := p.write.sender
 	return &nodepb.WriteRequest{
 		Shard:                  p.shard.number,
 		Principal:              p.authorization.principal,
 		AuthorizationDeadline:  p.authorization.computeDeadline(),
+		AuthorizationTerm:      leader.Term,
 		RequestId:              p.write.requestID,
 		Fingerprint:            p.write.fingerprint,
 		UnresolvedSecrets:      s.unresolvedSecrets,
@@ -89,7 +90,7 @@ func (p *forwardedPart) tryStartAttempt(leader *routing.Route) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	cancelCall := leader.TryStartWrite(ctx, p.buildRequest(), p.endAttempt)
+	cancelCall := leader.TryStartWrite(ctx, p.buildRequest(leader), p.endAttempt)
 	if cancelCall == nil {
 		return false
 	}
@@ -141,7 +142,7 @@ func (p *forwardedPart) runAttempts() {
 			}
 			p.authorization = renewed
 		}
-		results, err = leader.Write(ctx, p.buildRequest())
+		results, err = leader.Write(ctx, p.buildRequest(leader))
 		return err
 	})
 	p.finish(results, cmp.Or(rejection, err))
