@@ -25,6 +25,7 @@ type Restore struct {
 	// TargetTime is inclusive: the range returns to the state committed at or before it.
 	TargetTime time.Time
 	// ChangedBy, unless empty, limits the job to the accounts that this principal changed after TargetTime.
+	// Commas separate several principals.
 	ChangedBy string
 	// BlockedPrincipals may not write in the range while the job is open.
 	BlockedPrincipals []string

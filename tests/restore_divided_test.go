@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -30,6 +31,12 @@ func TestRestoreFromCopyThatIsDividedOverTwoNodes(t *testing.T) {
 
 	expected := restoreCounts{AccountsRecreated: accountCount}
 	require.Equal(t, expected, c.vaultRunner.runRestoreCommand(exitSuccess, "plan", "--prefix", "app/", "--to", formatTime(target)).restoreCounts)
+	require.Len(t, c.vaultRunner.listEvents("--prefix", "app/", "--operation", "delete_account"), accountCount)
+	diffPath := filepath.Join(t.TempDir(), "diff.jsonl")
+	c.vaultRunner.runText(exitSuccess, "restore", "plan", "--prefix", "app/", "--to", formatTime(target), "--diff-file", diffPath)
+	diff, err := os.ReadFile(diffPath)
+	require.NoError(t, err)
+	require.Len(t, decodeLines[diffOutput](t, string(diff)), accountCount)
 	require.Contains(t, c.vaultRunner.runJSON(exitFailure, "restore", "plan", "--prefix", "app/", "--to", "1h ago").Error.Message, "restorable intervals")
 	require.Equal(t, expected, c.vaultRunner.runRestoreCommand(exitSuccess, "approve", c.openRestore("app/", target), "--wait").restoreCounts)
 	require.Len(t, c.listAccountNames("app/"), accountCount)

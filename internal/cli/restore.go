@@ -51,18 +51,27 @@ func setRestoreAction(app *application, command *cobra.Command, authority restor
 
 func newRestorePlanCommand(app *application) *cobra.Command {
 	var listsAccounts, allowsUncheckedImage bool
+	var diffPath string
 	command := &cobra.Command{
 		Use:   "plan " + restoreUsage,
 		Short: "Show what a restore would change",
 		Long:  `Show what a restore would change, and write nothing. It needs only the vault operator's profile.`,
 		Example: `  tessaly restore plan --prefix payments/ --to '10m ago'
-  tessaly restore plan --all --to 2027-01-07T14:30:00Z --changed-by client:cleanup --list-accounts`,
+  tessaly restore plan --all --to 2027-01-07T14:30:00Z --changed-by client:cleanup --diff-file diff.jsonl`,
 	}
+	command.Flags().StringVar(&diffPath, "diff-file", "", "create this `file` with one JSON line for each record that changes, and who wrote it")
 	command.Flags().BoolVar(&listsAccounts, "list-accounts", false, "list every account that regains access")
 	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
 		s.allowsUncheckedImage = allowsUncheckedImage
-		_, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification(), ListAllRegrantedAccounts: listsAccounts})
+		request := &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification(), ListAllRegrantedAccounts: listsAccounts}
+		var output *restorePlanOutput
+		var err error
+		if diffPath == "" {
+			_, output, err = s.reviewRestore(ctx, request)
+		} else {
+			output, err = s.reviewRestoreWithDiff(ctx, request, diffPath)
+		}
 		if err != nil {
 			return err
 		}

@@ -40,17 +40,21 @@ type restoreChangesOutput struct {
 type restorePlanOutput struct {
 	restoreSpecificationOutput
 	restoreChangesOutput
-	KeptRevocationCount        uint64                  `json:"kept_revocation_count"`
-	RegrantedAccountCount      uint64                  `json:"regranted_account_count"`
-	RegrantedAccounts          []string                `json:"regranted_accounts"`
-	RegrantedAdminAccountCount uint64                  `json:"regranted_admin_account_count"`
-	RegrantedAdminAccounts     []string                `json:"regranted_admin_accounts"`
-	UndoneWrites               map[string]uint64       `json:"undone_writes"`
-	HistoryIncomplete          bool                    `json:"history_incomplete"`
-	StaleSince                 timestamp               `json:"stale_since"`
-	EarlierWrites              *earlierWritesOutput    `json:"earlier_writes,omitempty"`
-	ReinstatedWrites           *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
-	listsAllAccounts           bool
+	KeptRevocationCount        uint64            `json:"kept_revocation_count"`
+	RegrantedAccountCount      uint64            `json:"regranted_account_count"`
+	RegrantedAccounts          []string          `json:"regranted_accounts"`
+	RegrantedAdminAccountCount uint64            `json:"regranted_admin_account_count"`
+	RegrantedAdminAccounts     []string          `json:"regranted_admin_accounts"`
+	UndoneWrites               map[string]uint64 `json:"undone_writes"`
+	// LegitimateTokensRemoved counts those of RemovedTokens whose issuer neither --changed-by nor --block names.
+	LegitimateTokensRemoved uint64                  `json:"legitimate_tokens_removed"`
+	RemovedTokens           map[string]uint64       `json:"removed_tokens_by_issuer"`
+	PrincipalAccounts       accountsByPrincipal     `json:"principal_accounts,omitempty"`
+	HistoryIncomplete       bool                    `json:"history_incomplete"`
+	StaleSince              timestamp               `json:"stale_since"`
+	EarlierWrites           *earlierWritesOutput    `json:"earlier_writes,omitempty"`
+	ReinstatedWrites        *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
+	listsAllAccounts        bool
 }
 
 type restoreOutput struct {
@@ -152,14 +156,20 @@ func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.Res
 		KeptRevocationCount: plan.GetKeptRevocationCount(), RegrantedAccountCount: plan.GetRegrantedAccountCount(),
 		RegrantedAdminAccountCount: plan.GetRegrantedAdminAccountCount(), RegrantedAdminAccounts: append([]string{}, plan.GetRegrantedAdminAccounts()...),
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
-		ReinstatedWrites: newReinstatedWritesOutput(plan),
+		ReinstatedWrites: newReinstatedWritesOutput(plan), RemovedTokens: map[string]uint64{},
 	}
 	maps.Copy(output.UndoneWrites, plan.GetUndoneWrites())
+	for issuer, count := range plan.GetRemovedTokens() {
+		if output.RemovedTokens[issuer] = count; isOtherPrincipal(request.GetSpecification(), issuer) {
+			output.LegitimateTokensRemoved += count
+		}
+	}
 	return output
 }
 
 func (o *restorePlanOutput) printText(output io.Writer) {
 	printFields(output, slices.Concat(o.restoreSpecificationOutput.listFields(), o.restoreChangesOutput.listFields("%d to recreate, %d to revert, %d to remove"), []field{
+		{"Legitimate tokens to remove", formatNonzero(o.LegitimateTokensRemoved)},
 		{"Revocations that stay", strconv.FormatUint(o.KeptRevocationCount, 10)},
 		{"Accounts that regain access", strconv.FormatUint(o.RegrantedAccountCount, 10)},
 	})...)
@@ -173,7 +183,7 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 		return cmp.Or(cmp.Compare(o.UndoneWrites[right], o.UndoneWrites[left]), cmp.Compare(left, right))
 	})
 	printRestoreList(output, []string{"PRINCIPAL", "WRITES TO UNDO"}, uint64(len(principals)), convertAll(principals, func(principal string) []string {
-		return []string{principal, strconv.FormatUint(o.UndoneWrites[principal], 10)}
+		return []string{o.PrincipalAccounts.describe(principal), strconv.FormatUint(o.UndoneWrites[principal], 10)}
 	}))
 	o.ReinstatedWrites.printText(output)
 	reinstatedPrincipals := append(o.ReinstatedWrites.listPrincipals(), o.listPossiblyReinstatedPrincipals()...)

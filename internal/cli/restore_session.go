@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -74,19 +75,17 @@ type restoreMethod[Request, Response any] func(vaultv1.RestoreServiceClient, con
 
 // callRestoreCopies calls each copy of vault in parallel.
 func callRestoreCopies[Request, Response any](ctx context.Context, vault *vaultClient, method restoreMethod[Request, Response], request Request) []copyResult[Response] {
-	return callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+	return callVaultCopies(ctx, vault, bindRestoreMethod(method, request))
+}
+
+func bindRestoreMethod[Request, Response any](method restoreMethod[Request, Response], request Request) func(context.Context, grpc.ClientConnInterface) (Response, error) {
+	return func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
 		response, err := method(vaultv1.NewRestoreServiceClient(connection), ctx, request, grpc.MaxCallRecvMsgSize(restore.MaxPlanSize))
 		if status.Code(err) == codes.OutOfRange {
 			err = withExitCode(exitFailure, errors.New(status.Convert(err).Message()))
 		}
 		return response, err
-	})
-}
-
-// selectCopy returns a client that calls only the copy at index.
-func (s *restoreSession) selectCopy(index int) *vaultClient {
-	copies := s.vault.copies
-	return &vaultClient{role: s.vault.role, copies: copies[index : index+1], alternatives: slices.Concat(copies[:index], copies[index+1:])}
+	}
 }
 
 // selectError prefers a copy's refusal to another's silence.
@@ -99,22 +98,7 @@ func selectError(first, second error) error {
 
 // callAnyCopy returns the first success among all copies.
 func (s *restoreSession) callAnyCopy(ctx context.Context, method restoreMethod[*vaultv1.RestoreJobRequest, *client.RestoreStatus], jobID string) (job *client.RestoreStatus, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
-	defer cancel()
-	results := make(chan copyResult[*client.RestoreStatus], len(s.vault.copies))
-	for index := range s.vault.copies {
-		go func() {
-			results <- callRestoreCopies(ctx, s.selectCopy(index), method, &vaultv1.RestoreJobRequest{JobId: jobID})[0]
-		}()
-	}
-	for range s.vault.copies {
-		result := <-results
-		if result.err == nil {
-			return result.value, nil
-		}
-		err = selectError(err, result.err)
-	}
-	return nil, err
+	return callFirstCopy(ctx, s.vault, s.app.timeout, bindRestoreMethod(method, &vaultv1.RestoreJobRequest{JobId: jobID}))
 }
 
 func (s *restoreSession) getRestore(ctx context.Context, jobID string) (*client.RestoreStatus, error) {
@@ -138,13 +122,20 @@ func (s *restoreSession) planRestore(ctx context.Context, specification *tessaly
 
 // reviewRestore returns a plan, and what an operator is shown of it. It asks one copy after another, because a plan is
 // costly and the copies' histories can differ. A plan takes as long as its range is large, so --timeout does not apply.
-func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (plan *vaultv1.RestorePlan, output *restorePlanOutput, err error) {
+func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, *restorePlanOutput, error) {
+	return s.reviewRestoreWith(ctx, vaultv1.RestoreServiceClient.PlanRestore, request)
+}
+
+type planMethod = restoreMethod[*vaultv1.PlanRestoreRequest, *vaultv1.RestorePlan]
+
+func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMethod, request *vaultv1.PlanRestoreRequest,
+) (plan *vaultv1.RestorePlan, output *restorePlanOutput, err error) {
 	request.AllowUncheckedImage = s.allowsUncheckedImage
 	var source *vaultClient
 	for index := 0; index < len(s.vault.copies) && (plan == nil || plan.GetStaleSince() != nil); index++ {
-		result := callRestoreCopies(ctx, s.selectCopy(index), vaultv1.RestoreServiceClient.PlanRestore, request)[0]
+		result := callRestoreCopies(ctx, s.vault.selectCopy(index), method, request)[0]
 		if err = selectError(err, result.err); result.err == nil && (plan == nil || result.value.GetStaleSince() == nil) {
-			plan, source = result.value, s.selectCopy(index)
+			plan, source = result.value, s.vault.selectCopy(index)
 		}
 	}
 	if plan == nil {
@@ -152,6 +143,9 @@ func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.Pla
 	}
 	output = newRestorePlanOutput(request, plan)
 	output.EarlierWrites = findEarlierWrites(ctx, source, s.vault, request.GetSpecification())
+	accounts := newPrincipalAccounts(source, s.app.timeout)
+	accounts.load(ctx, slices.Collect(maps.Keys(plan.GetUndoneWrites())))
+	output.PrincipalAccounts = accounts.accounts
 	return plan, output, nil
 }
 

@@ -29,7 +29,7 @@ func TestFrozenVaultCopyIsCalledOnceIfAnotherIsReady(t *testing.T) {
 	}}}
 
 	callCount := 0
-	results := callVaultCopies(t.Context(), session.selectCopy(0), func(context.Context, grpc.ClientConnInterface) (any, error) {
+	results := callVaultCopies(t.Context(), session.vault.selectCopy(0), func(context.Context, grpc.ClientConnInterface) (any, error) {
 		callCount++
 		assert.Eventually(t, func() bool { return healthy.GetState() == connectivity.Ready }, time.Minute, time.Millisecond)
 		return nil, status.Error(codes.Unavailable, "authentication handshake failed: "+context.DeadlineExceeded.Error())

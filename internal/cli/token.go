@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -162,24 +163,35 @@ func newTokenDeleteCommand(app *application) *cobra.Command {
 func newTokenRevokeCommand(app *application) *cobra.Command {
 	var flags writeFlags
 	var account, prefix string
+	var issuer issuerFlags
 	command := &cobra.Command{
-		Use:   "revoke (TOKEN_ID | --account NAME | --prefix PREFIX)",
-		Short: "Revoke one token, or all tokens of an account or prefix, permanently",
+		Use:   "revoke (TOKEN_ID | --account NAME | --prefix PREFIX | --issued-by PRINCIPAL --since TIME)",
+		Short: "Revoke one token, or all tokens of an account, prefix or issuer, permanently",
 		Long: `Permanently revoke one token, or all tokens issued so far under an account name or a name prefix.
-No restore undoes it. Tokens issued later are valid. --prefix requires an operator certificate.`,
+No restore undoes it. Tokens issued later are valid. --prefix requires an operator certificate.
+
+--issued-by revokes the tokens that a principal issued, deleted ones included, those that replaced them in anyone's
+rotation, and those that were issued with any of these. It needs an operator certificate and a vault profile, and
+refuses while the principal can still write. The exit code is 3 if the vault lacks part of the interval.`,
 		Example: `  tessaly token revoke "$TOKEN_ID"
   tessaly token revoke - < leaked.token
   tessaly token revoke --account payments/prod/ledger
-  tessaly token revoke --prefix payments/ --yes`,
+  tessaly token revoke --prefix payments/ --yes
+  tessaly token revoke --issued-by "token:$TOKEN_ID" --since '2h ago' --dry-run`,
 		Args: func(command *cobra.Command, args []string) error {
-			hasFlag := command.Flags().Changed("account") || command.Flags().Changed("prefix")
-			if (hasFlag && len(args) == 0 && account+prefix != "") || (!hasFlag && len(args) == 1) {
+			if issuer.principal == "" && (issuer.isDryRun || issuer.isCertificateDenied) {
+				return errors.New("--dry-run and --certificate-denied require --issued-by")
+			}
+			hasFlag := slices.ContainsFunc([]string{"account", "prefix", "issued-by"}, command.Flags().Changed)
+			if (hasFlag && len(args) == 0 && account+prefix+issuer.principal != "") || (!hasFlag && len(args) == 1) {
 				return nil
 			}
-			return errors.New("expected one of TOKEN_ID, --account NAME and --prefix PREFIX, with a value that is not empty")
+			return errors.New("expected one of TOKEN_ID, --account NAME, --prefix PREFIX and --issued-by PRINCIPAL, with a value that is not empty")
 		},
 		RunE: func(command *cobra.Command, args []string) error {
-			if len(args) == 0 {
+			if issuer.principal != "" {
+				return runIssuerRevocation(command.Context(), app, &issuer)
+			} else if len(args) == 0 {
 				return app.runWrite(command, &flags, planBulkRevocation(account, prefix))
 			}
 			tokenID, digests, err := app.readTokenArgument(command.Context(), args[0])
@@ -197,8 +209,14 @@ No restore undoes it. Tokens issued later are valid. --prefix requires an operat
 	}
 	command.Flags().StringVar(&account, "account", "", "revoke all tokens of the account with this `name`")
 	command.Flags().StringVar(&prefix, "prefix", "", "revoke all tokens of accounts whose name has this prefix")
-	command.MarkFlagsMutuallyExclusive("account", "prefix")
+	command.Flags().StringVar(&issuer.principal, "issued-by", "", "revoke all tokens that descend from this `principal`")
+	command.Flags().StringVar(&issuer.since, "since", "", "with --issued-by, the first `time`: RFC 3339 with an offset, or relative as in '2h ago'")
+	command.Flags().BoolVar(&issuer.isDryRun, "dry-run", false, "with --issued-by, only list the tokens")
+	command.Flags().BoolVar(&issuer.isCertificateDenied, "certificate-denied", false, "with --issued-by, confirm that the principal's certificates are on every deny list")
 	flags.registerRequestID(command)
+	command.MarkFlagsMutuallyExclusive("account", "prefix", "issued-by")
+	command.MarkFlagsMutuallyExclusive("request-id", "issued-by")
+	command.MarkFlagsRequiredTogether("issued-by", "since")
 	return command
 }
 

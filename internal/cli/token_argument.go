@@ -10,6 +10,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
 )
@@ -19,6 +20,7 @@ var tokenIDPattern = regexp.MustCompile(token.IDPrefix + `[a-z2-7]{32,}`)
 // readTokenArgument returns the ID that a TOKEN_ID argument names. For "-" it reads a token or an ID from stdin. For a secret of
 // another system it returns the SHA-256 of each text that may be meant, since such a secret can itself have quotes or spaces.
 func (app *application) readTokenArgument(ctx context.Context, argument string) (tokenID string, digests []string, err error) {
+	argument, _ = registry.CutTokenPrincipal(argument)
 	if strings.HasPrefix(argument, token.Prefix) {
 		return "", nil, newUsageError("TOKEN_ID is a token secret, expected an ID (%s...); pass - and write the token to stdin", token.IDPrefix)
 	}
@@ -28,7 +30,8 @@ func (app *application) readTokenArgument(ctx context.Context, argument string) 
 	input, err := app.readToken(ctx)
 	unwrapped := token.UnwrapSecret(input)
 	if err != nil || strings.HasPrefix(unwrapped, token.IDPrefix) || tokenIDPattern.MatchString(input) {
-		return unwrapped, nil, err
+		tokenID, _ = registry.CutTokenPrincipal(unwrapped)
+		return tokenID, nil, err
 	}
 	// A native token with other text around it must not pass for another system's secret.
 	if token.HasNativePrefix(unwrapped) || tokenPattern.MatchString(input) {

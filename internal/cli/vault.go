@@ -47,6 +47,7 @@ live cluster.`,
 		newVaultVerifyCommand(app),
 		newVaultTimelineCommand(app),
 		newVaultHistoryCommand(app),
+		newVaultEventsCommand(app),
 		newVaultRevocationsCommand(app),
 		newVaultRetentionCommand(app),
 		newVaultHoldCommand(app),
@@ -190,6 +191,30 @@ func callVaultCopies[T any](ctx context.Context, c *vaultClient, call func(conte
 			return results
 		}
 	}
+}
+
+// selectCopy returns a client that calls only the copy at index.
+func (c *vaultClient) selectCopy(index int) *vaultClient {
+	return &vaultClient{role: c.role, copies: c.copies[index : index+1], alternatives: slices.Concat(c.copies[:index], c.copies[index+1:])}
+}
+
+// callFirstCopy calls every copy in parallel, and returns the first success.
+func callFirstCopy[T any](ctx context.Context, c *vaultClient, timeout time.Duration, call func(context.Context, grpc.ClientConnInterface) (T, error),
+) (none T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make(chan copyResult[T], len(c.copies))
+	for index := range c.copies {
+		go func() { results <- callVaultCopies(ctx, c.selectCopy(index), call)[0] }()
+	}
+	for range c.copies {
+		result := <-results
+		if result.err == nil {
+			return result.value, nil
+		}
+		err = selectError(err, result.err)
+	}
+	return none, err
 }
 
 // connectAlternatives starts their handshakes, and reports whether one has finished.

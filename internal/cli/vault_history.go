@@ -20,12 +20,13 @@ const defaultHistoryLimit = 100
 
 // keyHistoryOutput is the JSON result of the history command.
 type keyHistoryOutput struct {
-	Copy            string           `json:"copy"`
-	Account         string           `json:"account"`
-	Events          []keyEventOutput `json:"events"`
-	Truncated       bool             `json:"truncated"`
-	ArchivedThrough timestamp        `json:"archived_through"`
-	HasGap          bool             `json:"has_gap"`
+	Copy              string              `json:"copy"`
+	Account           string              `json:"account"`
+	Events            []keyEventOutput    `json:"events"`
+	PrincipalAccounts accountsByPrincipal `json:"principal_accounts,omitempty"`
+	Truncated         bool                `json:"truncated"`
+	ArchivedThrough   timestamp           `json:"archived_through"`
+	HasGap            bool                `json:"has_gap"`
 }
 
 type keyEventOutput struct {
@@ -90,10 +91,11 @@ func runKeyHistory(ctx context.Context, app *application, copyName string, reque
 		Copy: answer.copyName, Account: answer.value.GetAccount(), Events: convertAll(answer.value.GetEvents(), convertKeyEvent),
 		Truncated: answer.value.GetTruncated(), ArchivedThrough: convertTimestamp(answer.value.GetArchivedThrough()), HasGap: answer.value.GetHasGap(),
 	}
+	result.PrincipalAccounts = app.findPrincipalAccounts(ctx, answer.copyName, convertAll(answer.value.GetEvents(), (*vaultv1.KeyEvent).GetPrincipal))
 	return app.printResult(result, func(output io.Writer) {
 		printFields(output, field{"account", result.Account}, field{"archived through", result.ArchivedThrough.String()})
 		fmt.Fprintln(output)
-		printTable(output, []string{"COMMIT TIME", "OPERATION", "PRINCIPAL", "ROW", "VALUE"}, convertAll(result.Events, formatKeyEvent))
+		printTable(output, []string{"COMMIT TIME", "OPERATION", "PRINCIPAL", "ROW", "VALUE"}, convertAll(result.Events, result.formatKeyEvent))
 		if result.Truncated {
 			fmt.Fprintln(output, "older writes exist; use --limit or --to")
 		}
@@ -115,7 +117,7 @@ func convertKeyEvent(event *vaultv1.KeyEvent) keyEventOutput {
 	return converted
 }
 
-func formatKeyEvent(event keyEventOutput) []string {
+func (o keyHistoryOutput) formatKeyEvent(event keyEventOutput) []string {
 	var value []string
 	for _, part := range []struct {
 		isPresent bool
@@ -132,5 +134,5 @@ func formatKeyEvent(event keyEventOutput) []string {
 			value = append(value, part.text)
 		}
 	}
-	return []string{event.CommitTime.String(), cmp.Or(event.Operation, "(at or before)"), event.Principal, event.Row, strings.Join(value, " ")}
+	return []string{event.CommitTime.String(), cmp.Or(event.Operation, "(at or before)"), o.PrincipalAccounts.describe(event.Principal), event.Row, strings.Join(value, " ")}
 }

@@ -132,10 +132,11 @@ func (app *application) writeKeyring(write func(keys *keyring.Keyring, keysFile 
 
 func newVaultCertificateCommand(app *application) *cobra.Command {
 	var directory, certificateFile, keyFile string
+	var isAuditor bool
 	request := pki.Request{Identity: pki.Identity{Role: pki.RoleVaultOperator}}
 	issue := &cobra.Command{
 		Use:   "issue NAME --dir DIR --certificate-file FILE --key-file FILE",
-		Short: "Issue a certificate to a vault operator or, with --copy, to a vault node",
+		Short: "Issue a certificate to a vault operator, an auditor or a vault node",
 		Example: `  tessaly vault certificate issue second-operator --dir vault --certificate-file second.crt --key-file second.key
   tessaly vault certificate issue vault-a --copy a --host 10.0.1.9 --dir vault --certificate-file node.crt --key-file node.key`,
 		Args: cobra.ExactArgs(1),
@@ -146,6 +147,8 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
 			}
 			if request.Identity.Name = args[0]; request.Identity.Copy != "" {
 				request.Identity.Role = pki.RoleVaultNode
+			} else if isAuditor {
+				request.Identity.Role = pki.RoleVaultAuditor
 			}
 			pair, err := authority.Issue(request)
 			if err != nil {
@@ -167,6 +170,8 @@ func newVaultCertificateCommand(app *application) *cobra.Command {
 	flags.StringVar(&request.Identity.Copy, "copy", "", "issue to a node of the copy in this `zone`")
 	flags.StringArrayVar(&request.Hosts, "host", nil, "a DNS name or IP `address` of the node; repeatable")
 	flags.DurationVar(&request.Lifetime, "lifetime", pki.DefaultLifetime, "validity period")
+	flags.BoolVar(&isAuditor, "auditor", false, "issue to an auditor, who can read events, histories and the status, and change nothing")
+	issue.MarkFlagsMutuallyExclusive("auditor", "copy")
 	requireVaultFlags(issue, "dir", "certificate-file", "key-file")
 	return newCommandGroup("certificate", "Issue certificates of the vault CA", issue)
 }

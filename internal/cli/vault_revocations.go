@@ -62,7 +62,7 @@ new, and only its owner can read it. 'tessaly token reissue' takes it, and passe
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			now := time.Now()
-			startTime, err := parseTargetTime(start, now)
+			startTime, err := parseTimeFlag("from", start, now)
 			// Without --to, no difference between the clocks may hide the newest revocations.
 			endTime := now.AddDate(1, 0, 0)
 			if err == nil && end != "" {

@@ -39,10 +39,12 @@ type timelineOutput struct {
 	ArchivedThrough timestamp `json:"archived_through"`
 	HasGap          bool      `json:"has_gap"`
 	// Series is ordered by the rank of its anomaly, then by count.
-	Series           []seriesOutput  `json:"series"`
-	Anomalies        []anomalyOutput `json:"anomalies"`
-	SuspectPrincipal string          `json:"suspect_principal,omitempty"`
-	SuggestedTime    timestamp       `json:"suggested_time"`
+	Series    []seriesOutput  `json:"series"`
+	Anomalies []anomalyOutput `json:"anomalies"`
+	// PrincipalAccounts has the accounts of the principals that are tokens.
+	PrincipalAccounts accountsByPrincipal `json:"principal_accounts,omitempty"`
+	SuspectPrincipal  string              `json:"suspect_principal,omitempty"`
+	SuggestedTime     timestamp           `json:"suggested_time"`
 	// BurstTargetTime is the instant before the first anomalous write. SuggestedTime is earlier if a restore to it would bring back undone writes.
 	BurstTargetTime timestamp `json:"burst_target_time"`
 	// SuggestionError is set if the vault could not search for those.
@@ -123,6 +125,7 @@ func runTimeline(ctx context.Context, app *application, flags *timelineFlags) er
 	}
 	result := buildTimelineOutput(request, answer.value)
 	result.Copy = answer.copyName
+	result.PrincipalAccounts = app.findPrincipalAccounts(ctx, answer.copyName, convertAll(result.Series, func(series seriesOutput) string { return series.Principal }))
 	if result.SuspectPrincipal != "" {
 		vault, err := app.openVaultClient(answer.copyName)
 		if err != nil {
@@ -240,7 +243,7 @@ func printTimeline(output io.Writer, result *timelineOutput, prefix string) {
 	fmt.Fprintln(output)
 	printTable(output, []string{"BURST FROM", "EXCESS", "OPERATION", "PRINCIPAL"},
 		convertAll(result.Anomalies[:min(len(result.Anomalies), maxChartAnomalies)], func(found anomalyOutput) []string {
-			return []string{found.Start.String(), fmt.Sprint(found.ExcessCount), found.Operation, found.Principal}
+			return []string{found.Start.String(), fmt.Sprint(found.ExcessCount), found.Operation, result.PrincipalAccounts.describe(found.Principal)}
 		}))
 	fmt.Fprintln(output)
 	formatPlanCommand := func(target timestamp) string {
@@ -250,7 +253,8 @@ func printTimeline(output io.Writer, result *timelineOutput, prefix string) {
 		}
 		return fmt.Sprintf("tessaly restore plan %s --changed-by %[2]s --block %[2]s --to %s", selection, quoteForShell(result.SuspectPrincipal), target)
 	}
-	printFields(output, field{"suspect", result.SuspectPrincipal}, field{"restore to", result.SuggestedTime.String()}, field{"next", formatPlanCommand(result.SuggestedTime)})
+	printFields(output, field{"suspect", result.PrincipalAccounts.describe(result.SuspectPrincipal)},
+		field{"restore to", result.SuggestedTime.String()}, field{"next", formatPlanCommand(result.SuggestedTime)})
 	if time.Time(result.SuggestedTime).Before(time.Time(result.BurstTargetTime)) {
 		fmt.Fprintln(output, "\nThis time precedes the burst, because writes that an earlier restore has undone come back with a later one.")
 	}
@@ -275,7 +279,9 @@ func printChart(output io.Writer, result *timelineOutput) {
 			column := findColumn(time.Time(bucket.Start))
 			peaks[column] = max(peaks[column], bucket.Count)
 		}
-		return []string{drawBars(peaks), fmt.Sprintf("%.0f", math.Ceil(series.PeakPerSecond)), fmt.Sprint(series.Count), series.Operation, series.Principal}
+		return []string{
+			drawBars(peaks), fmt.Sprintf("%.0f", math.Ceil(series.PeakPerSecond)), fmt.Sprint(series.Count), series.Operation, result.PrincipalAccounts.describe(series.Principal),
+		}
 	})
 	printTable(output, []string{"WRITES", "PEAK/S", "TOTAL", "OPERATION", "PRINCIPAL"}, rows)
 	if len(result.Anomalies) > 0 {

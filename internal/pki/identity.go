@@ -32,6 +32,7 @@ const (
 	RoleClient        Role = "client"
 	RoleVaultNode     Role = "vault-node"
 	RoleVaultOperator Role = "vault-operator"
+	RoleVaultAuditor  Role = "vault-auditor"
 )
 
 // Domain returns the domain whose CA may issue the role, or "" for an unknown role.
@@ -39,7 +40,7 @@ func (r Role) Domain() Domain {
 	switch r {
 	case RoleNode, RoleOperator, RoleClient:
 		return DomainLive
-	case RoleVaultNode, RoleVaultOperator:
+	case RoleVaultNode, RoleVaultOperator, RoleVaultAuditor:
 		return DomainVault
 	default:
 		return ""

@@ -13,7 +13,7 @@ func (c *Credentials) NodeServerConfig() *tls.Config {
 
 // VaultServerConfig is for the vault's listener, which accepts no certificate of the live CA.
 func (c *Credentials) VaultServerConfig() *tls.Config {
-	return c.newServerConfig(tls.RequireAnyClientCert, RoleVaultNode, RoleVaultOperator)
+	return c.newServerConfig(tls.RequireAnyClientCert, RoleVaultNode, RoleVaultOperator, RoleVaultAuditor)
 }
 
 // PublicServerConfig is for the public gRPC and HTTP listeners. A caller may omit its certificate

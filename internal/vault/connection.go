@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
@@ -71,6 +73,13 @@ func newGRPCServer(credentials *pki.Credentials) *grpc.Server {
 		}))
 }
 
+// auditorMethods change nothing and return no document.
+var auditorMethods = []string{
+	vaultv1.VaultService_GetStatus_FullMethodName, vaultv1.AuditService_GetTimeline_FullMethodName, vaultv1.AuditService_GetKeyHistory_FullMethodName,
+	vaultv1.EventService_GetEventHorizon_FullMethodName, vaultv1.EventService_ListEvents_FullMethodName,
+	vaultv1.EventService_FindPrincipalAccounts_FullMethodName,
+}
+
 // authorizeCall opens the operator API to vault operators and to the nodes of this copy, which forward their
 // calls. A node of another copy can only read, so one stolen node key cannot change another copy's policy.
 func authorizeCall(ctx context.Context, credentials *pki.Credentials, fullMethod string) error {
@@ -80,7 +89,8 @@ func authorizeCall(ctx context.Context, credentials *pki.Credentials, fullMethod
 	}
 	isNode := caller.Role == pki.RoleVaultNode
 	if strings.HasPrefix(fullMethod, operatorMethodPrefix) && (caller.Role == pki.RoleVaultOperator || isNode && caller.Copy == credentials.Identity().Copy) ||
-		strings.HasPrefix(fullMethod, "/"+vaultpb.PeerService_ServiceDesc.ServiceName+"/") && isNode {
+		strings.HasPrefix(fullMethod, "/"+vaultpb.PeerService_ServiceDesc.ServiceName+"/") && isNode ||
+		caller.Role == pki.RoleVaultAuditor && slices.Contains(auditorMethods, fullMethod) {
 		return nil
 	}
 	return status.Errorf(codes.PermissionDenied, "identity=%s may not call %s", caller, fullMethod)

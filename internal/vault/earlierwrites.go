@@ -79,9 +79,9 @@ func findEarlierWrites(ctx context.Context, shard *history.Shard, specification 
 	if len(intervals) == 0 {
 		return buildResult(specification.GetTargetTime().AsTime().UnixNano()), nil
 	}
+	principals := slices.Concat(registry.ListChangedByPrincipals(specification), specification.GetBlockedPrincipals())
 	isSelected := func(activity *vaultpb.Activity) bool {
-		principal := activity.GetPrincipal()
-		return principal != "" && (principal == specification.GetChangedByPrincipal() || slices.Contains(specification.GetBlockedPrincipals(), principal)) &&
+		return slices.Contains(principals, activity.GetPrincipal()) &&
 			slices.Contains(undoableOperations, activity.GetOperation()) && mayBeInRange(activity.GetPrefix(), specification.GetRange().GetPrefix(), names)
 	}
 	target := specification.GetTargetTime().AsTime()

@@ -30,7 +30,7 @@ type nodeResult[T any] struct {
 // node alone.
 func (s *Server) listCopyNodes(ctx context.Context) []setup.Member {
 	self := s.config.GetSelf()
-	if caller, _ := s.credentials.IdentifyCaller(ctx); caller.Role != pki.RoleVaultOperator {
+	if caller, _ := s.credentials.IdentifyCaller(ctx); caller.Role == pki.RoleVaultNode {
 		return []setup.Member{self}
 	}
 	var members []setup.Member

@@ -64,12 +64,17 @@ func (s *Server) findLeader(shard uint32) (leader restore.Leader, found bool) {
 }
 
 func (r *restoreService) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
-	var parts []*vaultv1.RestorePlan
-	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) {
-		return r.manager.PlanRestore(ctx, request)
-	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RestorePlan, error) {
+	return r.planOnCopy(ctx, request, nil, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RestorePlan, error) {
 		return vaultv1.NewRestoreServiceClient(connection).PlanRestore(ctx, request, grpc.MaxCallRecvMsgSize(restore.MaxPlanSize))
-	}) {
+	})
+}
+
+// planOnCopy merges this node's plan with those that planRemotely gets from the copy's other nodes.
+func (r *restoreService) planOnCopy(ctx context.Context, request *vaultv1.PlanRestoreRequest, visitDiff restore.DiffFunc,
+	planRemotely func(context.Context, grpc.ClientConnInterface) (*vaultv1.RestorePlan, error),
+) (*vaultv1.RestorePlan, error) {
+	var parts []*vaultv1.RestorePlan
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) { return r.manager.PlanRestore(ctx, request, visitDiff) }, planRemotely) {
 		if result.err != nil {
 			return nil, r.describeError(ctx, request.GetSpecification(), result.err)
 		}

@@ -68,6 +68,7 @@ func (s *Server) Run(ctx context.Context) error {
 	vaultv1.RegisterVaultServiceServer(grpcServer, &vaultService{server: s})
 	vaultv1.RegisterRecoveryServiceServer(grpcServer, &recoveryService{server: s})
 	vaultv1.RegisterAuditServiceServer(grpcServer, &auditService{server: s})
+	vaultv1.RegisterEventServiceServer(grpcServer, &eventService{server: s})
 	vaultv1.RegisterRestoreServiceServer(grpcServer, restores)
 	vaultpb.RegisterPeerServiceServer(grpcServer, &ingest.PeerServer{Archive: s.archive, Retention: s.config.Retention.Duration})
 	s.archive.KeepHistoryFrom(restores.manager.FindOldestTargetTime)

@@ -244,7 +244,9 @@ type CheckResponse struct {
 	RequirementMet bool `protobuf:"varint,8,opt,name=requirement_met,json=requirementMet,proto3" json:"requirement_met,omitempty"`
 	// Set only in an unavailable result of CheckStream: the shard of the token, or of the caller's admin token, if it has
 	// been down for seconds while the gateway serves as many shards as most gateways. A retry is unlikely to succeed.
-	DownShard     *uint32 `protobuf:"varint,9,opt,name=down_shard,json=downShard,proto3,oneof" json:"down_shard,omitempty"`
+	DownShard *uint32 `protobuf:"varint,9,opt,name=down_shard,json=downShard,proto3,oneof" json:"down_shard,omitempty"`
+	// Set if the result is valid. It is not secret, so a service can log it.
+	TokenId       string `protobuf:"bytes,10,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *CheckResponse) GetDownShard() uint32 {
 		return *x.DownShard
 	}
 	return 0
+}
+
+func (x *CheckResponse) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
 }
 
 type CheckStreamRequest struct {
@@ -486,7 +495,7 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
 	"\x14send_time_unix_nanos\x18\x02 \x01(\x03R\x11sendTimeUnixNanos\x12\x14\n" +
 	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
-	"\baudience\x18\x04 \x01(\tR\baudience\"\x88\x03\n" +
+	"\baudience\x18\x04 \x01(\tR\baudience\"\xa3\x03\n" +
 	"\rCheckResponse\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.tessaly.v1.CheckResultR\x06result\x12@\n" +
 	"\x0einvalid_reason\x18\x02 \x01(\x0e2\x19.tessaly.v1.InvalidReasonR\rinvalidReason\x12\x18\n" +
@@ -498,7 +507,9 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x18expire_time_unix_seconds\x18\a \x01(\x03R\x15expireTimeUnixSeconds\x12'\n" +
 	"\x0frequirement_met\x18\b \x01(\bR\x0erequirementMet\x12\"\n" +
 	"\n" +
-	"down_shard\x18\t \x01(\rH\x00R\tdownShard\x88\x01\x01B\r\n" +
+	"down_shard\x18\t \x01(\rH\x00R\tdownShard\x88\x01\x01\x12\x19\n" +
+	"\btoken_id\x18\n" +
+	" \x01(\tR\atokenIdB\r\n" +
 	"\v_down_shard\"\xb9\x01\n" +
 	"\x12CheckStreamRequest\x12$\n" +
 	"\x0efirst_check_id\x18\x01 \x01(\x04R\ffirstCheckId\x12\x16\n" +

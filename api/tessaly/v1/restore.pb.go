@@ -88,7 +88,7 @@ type RestoreSpecification struct {
 	Range *KeyRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The range returns to the state committed at or before this time.
 	TargetTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=target_time,json=targetTime,proto3" json:"target_time,omitempty"`
-	// If set, only the accounts that this principal changed after target_time are restored.
+	// If set, only the accounts that this principal changed after target_time are restored. Commas separate several principals.
 	ChangedByPrincipal string `protobuf:"bytes,3,opt,name=changed_by_principal,json=changedByPrincipal,proto3" json:"changed_by_principal,omitempty"`
 	// Principals, such as "token:tid1_...", whose writes in the range are refused while the job is open.
 	// The job gives no access back to the account of a blocked token.

@@ -9,3 +9,8 @@ func FormatOperation(operation OperationType) string {
 	}
 	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_TYPE_"))
 }
+
+// IsIssuance reports whether an operation of this type creates a token.
+func (x OperationType) IsIssuance() bool {
+	return x == OperationType_OPERATION_TYPE_ISSUE_TOKEN || x == OperationType_OPERATION_TYPE_ROTATE_TOKEN
+}

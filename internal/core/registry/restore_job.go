@@ -52,10 +52,11 @@ func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification)
 	if len(principals) > MaxBlockedPrincipals {
 		return NameRange{}, newArgumentError("blocked_principals: count=%d, expected at most %d", len(principals), MaxBlockedPrincipals)
 	}
-	if filter := specification.GetChangedByPrincipal(); filter != "" {
-		principals = append(slices.Clip(principals), filter)
+	changedBy := ListChangedByPrincipals(specification)
+	if len(changedBy) > MaxBlockedPrincipals {
+		return NameRange{}, newArgumentError("changed_by_principal: count=%d, expected at most %d", len(changedBy), MaxBlockedPrincipals)
 	}
-	for _, principal := range principals {
+	for _, principal := range slices.Concat(principals, changedBy) {
 		if err := ValidatePrincipalName(principal); err != nil {
 			return NameRange{}, err
 		}
@@ -66,6 +67,20 @@ func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification)
 		}
 	}
 	return ResolveKeyRange(specification.GetRange())
+}
+
+// ListChangedByPrincipals splits changed_by_principal. A node that knows only one principal refuses a list, whereas it
+// would ignore a repeated field.
+func ListChangedByPrincipals(specification *tessalyv1.RestoreSpecification) []string {
+	if specification.GetChangedByPrincipal() == "" {
+		return nil
+	}
+	return strings.Split(specification.GetChangedByPrincipal(), ",")
+}
+
+// CutTokenPrincipal returns the token ID of a principal that is a token, and any other text unchanged.
+func CutTokenPrincipal(principal string) (tokenID string, isToken bool) {
+	return strings.CutPrefix(principal, TokenPrincipalPrefix)
 }
 
 // ValidatePrincipalName rejects a name that no principal can have, because it would silently match none.

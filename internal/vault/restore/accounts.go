@@ -35,7 +35,7 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 	return history.NewScan(func(emit func(*accountChanges) error) error {
 		var account *accountChanges
 		emitAccount := func() error {
-			if account == nil || c.principal != "" && account.findWriter(c.principal) < 0 {
+			if account == nil || len(c.principals) > 0 && !slices.ContainsFunc(c.principals, account.hasWriter) {
 				return nil
 			}
 			if err := c.loadTarget(ctx, account); err != nil {
@@ -80,6 +80,8 @@ func (a *accountChanges) addChange(change *rowChange, maxRows int) {
 func (a *accountChanges) findWriter(principal string) int {
 	return slices.IndexFunc(a.writers, func(writer history.Writer) bool { return writer.Principal == principal })
 }
+
+func (a *accountChanges) hasWriter(principal string) bool { return a.findWriter(principal) >= 0 }
 
 func (c *comparison) loadTarget(ctx context.Context, account *accountChanges) (err error) {
 	row := new(logentry.AccountRow)

@@ -108,8 +108,8 @@ func (find FindLeaderFunc) getJob(ctx context.Context, shard uint32, jobID strin
 	return callLeader(ctx, find, nodepb.RestoreApplyServiceClient.GetRestoreJobs, &nodepb.GetRestoreJobsRequest{Shard: shard, JobId: jobID})
 }
 
-// readPosition returns the current position of the shard's leader, by reading a range that holds no name.
-func (find FindLeaderFunc) readPosition(ctx context.Context, shard uint32) (position *logentry.Position, err error) {
+// ReadPosition returns the current position of the shard's leader, by reading a range that holds no name.
+func (find FindLeaderFunc) ReadPosition(ctx context.Context, shard uint32) (position *logentry.Position, err error) {
 	err = find.retry(ctx, shard, archiveTimeout, func(ctx context.Context, client nodepb.RestoreApplyServiceClient) error {
 		stream, err := client.ReadLiveRows(ctx, &nodepb.ReadLiveRowsRequest{Shard: shard, Kind: uint32(logentry.KindAccount), End: []byte{1}})
 		if err != nil {

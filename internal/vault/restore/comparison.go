@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -31,6 +32,9 @@ type rowChange struct {
 	// liveValue is meaningful for accounts only.
 	liveValue []byte
 	differs   bool
+	// liveOperation and livePrincipal wrote the live row. They are empty if that is unknown.
+	liveOperation logentry.OperationType
+	livePrincipal string
 	// writers is empty if the change was found by reading the live rows.
 	writers []history.Writer
 }
@@ -42,8 +46,8 @@ type changeScanner func(ctx context.Context, names registry.NameRange) iter.Seq2
 type comparison struct {
 	shard *history.Shard
 	names registry.NameRange
-	// principal, unless empty, selects the accounts that it has written.
-	principal      string
+	// principals, unless empty, selects the accounts that one of them has written.
+	principals     []string
 	targetSequence uint64
 	// blockedUIDs has, by name, the account of each blocked token that the shard has issued.
 	blockedUIDs map[string][]uint64
@@ -74,7 +78,7 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 	}
 	waitForHead(ctx, shard, func(head *logentry.Position) bool { return head.GetCommitTime() >= target.UnixNano() })
 	c := &comparison{
-		shard: shard, names: names, principal: specification.GetChangedByPrincipal(),
+		shard: shard, names: names, principals: registry.ListChangedByPrincipals(specification),
 		allowsUncheckedImage: allowsUncheckedImage, maxBufferedRows: maxBufferedRows,
 	}
 	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
@@ -165,10 +169,10 @@ func (c *comparison) selectState(ctx context.Context, find FindLeaderFunc, posit
 	if err := c.checkContinuity(position); err != nil {
 		return newPreconditionError("the history of shard=%d in the live cluster does not continue the vault's; see 'tessaly vault status': %w", c.shard.GetNumber(), err)
 	}
-	if c.principal != "" && (c.usesLiveRows || !c.hasEntriesThrough(sequence)) {
+	if len(c.principals) > 0 && (c.usesLiveRows || !c.hasEntriesThrough(sequence)) {
 		return newPreconditionError(
 			"changed_by_principal=%q requires every entry after the target time, but the vault lacks some of sequences %d to %d on shard=%d; wait for the backfill, or restore without that filter",
-			c.principal, c.targetSequence+1, sequence, c.shard.GetNumber())
+			strings.Join(c.principals, ","), c.targetSequence+1, sequence, c.shard.GetNumber())
 	}
 	if c.usesLiveRows {
 		c.scan = (&liveComparer{shard: c.shard, find: find, targetSequence: c.targetSequence, minimumSequence: sequence}).scanChanges
@@ -202,7 +206,7 @@ func newHistoryScanner(shard *history.Shard, from, to uint64) changeScanner {
 				}
 				row := &rowChange{target: change.Before, isLive: change.After != nil, differs: !change.IsIdentical(), writers: change.Writers}
 				if row.isLive {
-					row.liveValue = change.After.Value
+					row.liveValue, row.liveOperation, row.livePrincipal = change.After.Value, change.After.Operation, change.After.Principal
 				}
 				if row.key, err = logentry.ParseKey(change.Key); !yield(row, err) || err != nil {
 					return

@@ -24,8 +24,8 @@ const otherPrincipals = "(others)"
 const MaxPlanSize = 1 << 30
 
 // PlanRestore counts what a restore would change on this node's shards. It reads no document. The error wraps
-// history.ErrNotCovered if the history of a shard does not cover the target time.
-func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
+// history.ErrNotCovered if the history of a shard does not cover the target time. visitDiff may be nil.
+func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest, visitDiff DiffFunc) (*vaultv1.RestorePlan, error) {
 	if _, err := m.getShardCount(); err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreR
 	group.SetLimit(maxParallelShards)
 	for index, shard := range shards {
 		group.Go(func() (err error) {
-			plans[index], err = m.planShard(ctx, shard, request)
+			plans[index], err = m.planShard(ctx, shard, request, visitDiff)
 			return err
 		})
 	}
@@ -45,7 +45,7 @@ func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreR
 	return MergePlans(request, plans), nil
 }
 
-func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
+func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *vaultv1.PlanRestoreRequest, visitDiff DiffFunc) (*vaultv1.RestorePlan, error) {
 	c, err := newComparison(ctx, shard, request.GetSpecification(), request.GetAllowUncheckedImage())
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	if position.CommitTime, err = shard.GetCommitTime(position.GetSequence()); err != nil {
 		return nil, err
 	}
-	if live, err := m.options.FindLeader.readPosition(ctx, shard.GetNumber()); err != nil {
+	if live, err := m.options.FindLeader.ReadPosition(ctx, shard.GetNumber()); err != nil {
 		plan.StaleSince = timestamppb.New(time.Unix(0, shard.GetHead().GetCommitTime()))
 	} else if live.GetCommitTime() > position.GetCommitTime() {
 		position = live
@@ -69,7 +69,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
-	p := &planner{comparison: c, request: request, plan: plan}
+	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff}
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
 		return nil, err
 	}
@@ -91,7 +91,9 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 }
 
 func newPlan() *vaultv1.RestorePlan {
-	return &vaultv1.RestorePlan{Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}, ReinstatedWrites: map[string]uint64{}}
+	return &vaultv1.RestorePlan{
+		Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}, ReinstatedWrites: map[string]uint64{}, RemovedTokens: map[string]uint64{},
+	}
 }
 
 // planner adds the steps of one shard to a plan.
@@ -99,6 +101,7 @@ type planner struct {
 	*comparison
 	request   *vaultv1.PlanRestoreRequest
 	plan      *vaultv1.RestorePlan
+	visitDiff DiffFunc
 	wildcards map[token.Digest]*logentry.RevocationRow
 }
 
@@ -146,6 +149,9 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
 		s.addTo(p.plan.GetChanges())
+		if err := p.describeStep(ctx, account, s); err != nil {
+			return err
+		}
 		return p.planReinstatedWrites(ctx, s)
 	})
 	if err != nil || !hasSteps {
@@ -247,6 +253,9 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 		}
 		for principal, count := range part.GetReinstatedWrites() {
 			addWriteCount(total.GetReinstatedWrites(), principal, count)
+		}
+		for principal, count := range part.GetRemovedTokens() {
+			addWriteCount(total.GetRemovedTokens(), principal, count)
 		}
 		lowerFirstReinstatedTime(total, part.GetFirstReinstatedTime())
 		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()

@@ -287,8 +287,11 @@ type RestorePlan struct {
 	ReinstatedWrites map[string]uint64 `protobuf:"bytes,12,rep,name=reinstated_writes,json=reinstatedWrites,proto3" json:"reinstated_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The commit time of the first of them.
 	FirstReinstatedTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=first_reinstated_time,json=firstReinstatedTime,proto3" json:"first_reinstated_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The tokens of changes.tokens_removed by the principal that issued them, with "(others)" as in undone_writes. The key is
+	// empty if the history does not say.
+	RemovedTokens map[string]uint64 `protobuf:"bytes,14,rep,name=removed_tokens,json=removedTokens,proto3" json:"removed_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -412,6 +415,180 @@ func (x *RestorePlan) GetFirstReinstatedTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RestorePlan) GetRemovedTokens() map[string]uint64 {
+	if x != nil {
+		return x.RemovedTokens
+	}
+	return nil
+}
+
+type RestoreDiff struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*RecordDiff          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Plan          *RestorePlan           `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreDiff) Reset() {
+	*x = RestoreDiff{}
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreDiff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreDiff) ProtoMessage() {}
+
+func (x *RestoreDiff) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreDiff.ProtoReflect.Descriptor instead.
+func (*RestoreDiff) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoreDiff) GetRecords() []*RecordDiff {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RestoreDiff) GetPlan() *RestorePlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+// RecordDiff is an account or a token that a restore changes.
+type RecordDiff struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Empty for an account.
+	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// "recreate", "revert" or "remove"; or "replace" for an account whose name had another UID at the target time.
+	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// The principals that wrote the record after the target time, sorted. Empty if the history does not say.
+	Writers []string `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The principal that issued a token that is removed.
+	IssuedBy string `protobuf:"bytes,5,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
+	// Any of "scopes", "disabled" and "document", for a record that is reverted.
+	ChangedFields []string `protobuf:"bytes,6,rep,name=changed_fields,json=changedFields,proto3" json:"changed_fields,omitempty"`
+	// The record's scopes now, and after the restore.
+	CurrentScopes    []string `protobuf:"bytes,7,rep,name=current_scopes,json=currentScopes,proto3" json:"current_scopes,omitempty"`
+	RestoredScopes   []string `protobuf:"bytes,8,rep,name=restored_scopes,json=restoredScopes,proto3" json:"restored_scopes,omitempty"`
+	RestoredDisabled bool     `protobuf:"varint,9,opt,name=restored_disabled,json=restoredDisabled,proto3" json:"restored_disabled,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecordDiff) Reset() {
+	*x = RecordDiff{}
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordDiff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordDiff) ProtoMessage() {}
+
+func (x *RecordDiff) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordDiff.ProtoReflect.Descriptor instead.
+func (*RecordDiff) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordDiff) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *RecordDiff) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RecordDiff) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *RecordDiff) GetWriters() []string {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+func (x *RecordDiff) GetIssuedBy() string {
+	if x != nil {
+		return x.IssuedBy
+	}
+	return ""
+}
+
+func (x *RecordDiff) GetChangedFields() []string {
+	if x != nil {
+		return x.ChangedFields
+	}
+	return nil
+}
+
+func (x *RecordDiff) GetCurrentScopes() []string {
+	if x != nil {
+		return x.CurrentScopes
+	}
+	return nil
+}
+
+func (x *RecordDiff) GetRestoredScopes() []string {
+	if x != nil {
+		return x.RestoredScopes
+	}
+	return nil
+}
+
+func (x *RecordDiff) GetRestoredDisabled() bool {
+	if x != nil {
+		return x.RestoredDisabled
+	}
+	return false
+}
+
 type ApproveRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -433,7 +610,7 @@ type ApproveRestoreRequest struct {
 
 func (x *ApproveRestoreRequest) Reset() {
 	*x = ApproveRestoreRequest{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +622,7 @@ func (x *ApproveRestoreRequest) String() string {
 func (*ApproveRestoreRequest) ProtoMessage() {}
 
 func (x *ApproveRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[5]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +635,7 @@ func (x *ApproveRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRestoreRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{5}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ApproveRestoreRequest) GetJobId() string {
@@ -518,7 +695,7 @@ type ApproveRestoreResponse struct {
 
 func (x *ApproveRestoreResponse) Reset() {
 	*x = ApproveRestoreResponse{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +707,7 @@ func (x *ApproveRestoreResponse) String() string {
 func (*ApproveRestoreResponse) ProtoMessage() {}
 
 func (x *ApproveRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[6]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +720,7 @@ func (x *ApproveRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRestoreResponse.ProtoReflect.Descriptor instead.
 func (*ApproveRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{8}
 }
 
 type RestoreJobRequest struct {
@@ -555,7 +732,7 @@ type RestoreJobRequest struct {
 
 func (x *RestoreJobRequest) Reset() {
 	*x = RestoreJobRequest{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +744,7 @@ func (x *RestoreJobRequest) String() string {
 func (*RestoreJobRequest) ProtoMessage() {}
 
 func (x *RestoreJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[7]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +757,7 @@ func (x *RestoreJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreJobRequest.ProtoReflect.Descriptor instead.
 func (*RestoreJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{7}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreJobRequest) GetJobId() string {
@@ -611,7 +788,7 @@ type RestoreApproval struct {
 
 func (x *RestoreApproval) Reset() {
 	*x = RestoreApproval{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +800,7 @@ func (x *RestoreApproval) String() string {
 func (*RestoreApproval) ProtoMessage() {}
 
 func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[8]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +813,7 @@ func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApproval.ProtoReflect.Descriptor instead.
 func (*RestoreApproval) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{8}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreApproval) GetFormatVersion() uint32 {
@@ -716,7 +893,7 @@ type GetApprovalResponse struct {
 
 func (x *GetApprovalResponse) Reset() {
 	*x = GetApprovalResponse{}
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +905,7 @@ func (x *GetApprovalResponse) String() string {
 func (*GetApprovalResponse) ProtoMessage() {}
 
 func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[9]
+	mi := &file_api_tessaly_vault_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +918,7 @@ func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApprovalResponse.ProtoReflect.Descriptor instead.
 func (*GetApprovalResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{9}
+	return file_api_tessaly_vault_v1_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetApprovalResponse) GetApproval() *RestoreApproval {
@@ -783,7 +960,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xb0\a\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xcb\b\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -799,13 +976,31 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	" \x01(\bR\x12mayLackRevocations\x12(\n" +
 	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x12`\n" +
 	"\x11reinstated_writes\x18\f \x03(\v23.tessaly.vault.v1.RestorePlan.ReinstatedWritesEntryR\x10reinstatedWrites\x12N\n" +
-	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x1a?\n" +
+	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x12W\n" +
+	"\x0eremoved_tokens\x18\x0e \x03(\v20.tessaly.vault.v1.RestorePlan.RemovedTokensEntryR\rremovedTokens\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ReinstatedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12RemovedTokensEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
+	"\vRestoreDiff\x126\n" +
+	"\arecords\x18\x01 \x03(\v2\x1c.tessaly.vault.v1.RecordDiffR\arecords\x121\n" +
+	"\x04plan\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.RestorePlanR\x04plan\"\xb4\x02\n" +
+	"\n" +
+	"RecordDiff\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x12\x18\n" +
+	"\awriters\x18\x04 \x03(\tR\awriters\x12\x1b\n" +
+	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x12%\n" +
+	"\x0echanged_fields\x18\x06 \x03(\tR\rchangedFields\x12%\n" +
+	"\x0ecurrent_scopes\x18\a \x03(\tR\rcurrentScopes\x12'\n" +
+	"\x0frestored_scopes\x18\b \x03(\tR\x0erestoredScopes\x12+\n" +
+	"\x11restored_disabled\x18\t \x01(\bR\x10restoredDisabled\"\xf6\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
@@ -831,9 +1026,10 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x13GetApprovalResponse\x12=\n" +
 	"\bapproval\x18\x01 \x01(\v2!.tessaly.vault.v1.RestoreApprovalR\bapproval\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
-	"\x11unservable_shards\x18\x03 \x03(\rR\x10unservableShards2\xa5\x04\n" +
+	"\x11unservable_shards\x18\x03 \x03(\rR\x10unservableShards2\xfb\x04\n" +
 	"\x0eRestoreService\x12R\n" +
-	"\vPlanRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestorePlan\x12`\n" +
+	"\vPlanRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestorePlan\x12T\n" +
+	"\vDiffRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestoreDiff0\x01\x12`\n" +
 	"\x11FindEarlierWrites\x12*.tessaly.vault.v1.FindEarlierWritesRequest\x1a\x1f.tessaly.vault.v1.EarlierWrites\x12c\n" +
 	"\x0eApproveRestore\x12'.tessaly.vault.v1.ApproveRestoreRequest\x1a(.tessaly.vault.v1.ApproveRestoreResponse\x12Y\n" +
 	"\vGetApproval\x12#.tessaly.vault.v1.RestoreJobRequest\x1a%.tessaly.vault.v1.GetApprovalResponse\x12L\n" +
@@ -853,59 +1049,67 @@ func file_api_tessaly_vault_v1_restore_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_restore_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	(*PlanRestoreRequest)(nil),       // 0: tessaly.vault.v1.PlanRestoreRequest
 	(*FindEarlierWritesRequest)(nil), // 1: tessaly.vault.v1.FindEarlierWritesRequest
 	(*EarlierWrites)(nil),            // 2: tessaly.vault.v1.EarlierWrites
 	(*EarlierWriteSeries)(nil),       // 3: tessaly.vault.v1.EarlierWriteSeries
 	(*RestorePlan)(nil),              // 4: tessaly.vault.v1.RestorePlan
-	(*ApproveRestoreRequest)(nil),    // 5: tessaly.vault.v1.ApproveRestoreRequest
-	(*ApproveRestoreResponse)(nil),   // 6: tessaly.vault.v1.ApproveRestoreResponse
-	(*RestoreJobRequest)(nil),        // 7: tessaly.vault.v1.RestoreJobRequest
-	(*RestoreApproval)(nil),          // 8: tessaly.vault.v1.RestoreApproval
-	(*GetApprovalResponse)(nil),      // 9: tessaly.vault.v1.GetApprovalResponse
-	nil,                              // 10: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	nil,                              // 11: tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
-	(*v1.RestoreSpecification)(nil),  // 12: tessaly.v1.RestoreSpecification
-	(*timestamppb.Timestamp)(nil),    // 13: google.protobuf.Timestamp
-	(*v1.RestoreReport)(nil),         // 14: tessaly.v1.RestoreReport
-	(*v1.RestoreStatus)(nil),         // 15: tessaly.v1.RestoreStatus
+	(*RestoreDiff)(nil),              // 5: tessaly.vault.v1.RestoreDiff
+	(*RecordDiff)(nil),               // 6: tessaly.vault.v1.RecordDiff
+	(*ApproveRestoreRequest)(nil),    // 7: tessaly.vault.v1.ApproveRestoreRequest
+	(*ApproveRestoreResponse)(nil),   // 8: tessaly.vault.v1.ApproveRestoreResponse
+	(*RestoreJobRequest)(nil),        // 9: tessaly.vault.v1.RestoreJobRequest
+	(*RestoreApproval)(nil),          // 10: tessaly.vault.v1.RestoreApproval
+	(*GetApprovalResponse)(nil),      // 11: tessaly.vault.v1.GetApprovalResponse
+	nil,                              // 12: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
+	nil,                              // 13: tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
+	nil,                              // 14: tessaly.vault.v1.RestorePlan.RemovedTokensEntry
+	(*v1.RestoreSpecification)(nil),  // 15: tessaly.v1.RestoreSpecification
+	(*timestamppb.Timestamp)(nil),    // 16: google.protobuf.Timestamp
+	(*v1.RestoreReport)(nil),         // 17: tessaly.v1.RestoreReport
+	(*v1.RestoreStatus)(nil),         // 18: tessaly.v1.RestoreStatus
 }
 var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
-	12, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	12, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	15, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	15, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
 	3,  // 2: tessaly.vault.v1.EarlierWrites.series:type_name -> tessaly.vault.v1.EarlierWriteSeries
-	13, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
-	13, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
-	14, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
-	10, // 6: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	13, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
-	11, // 8: tessaly.vault.v1.RestorePlan.reinstated_writes:type_name -> tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
-	13, // 9: tessaly.vault.v1.RestorePlan.first_reinstated_time:type_name -> google.protobuf.Timestamp
-	12, // 10: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	14, // 11: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
-	12, // 12: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
-	13, // 13: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
-	14, // 14: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
-	8,  // 15: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
-	0,  // 16: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
-	1,  // 17: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
-	5,  // 18: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
-	7,  // 19: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
-	7,  // 20: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	7,  // 21: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 22: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
-	2,  // 23: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
-	6,  // 24: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
-	9,  // 25: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
-	15, // 26: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	15, // 27: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
+	16, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
+	17, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
+	12, // 6: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
+	16, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
+	13, // 8: tessaly.vault.v1.RestorePlan.reinstated_writes:type_name -> tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
+	16, // 9: tessaly.vault.v1.RestorePlan.first_reinstated_time:type_name -> google.protobuf.Timestamp
+	14, // 10: tessaly.vault.v1.RestorePlan.removed_tokens:type_name -> tessaly.vault.v1.RestorePlan.RemovedTokensEntry
+	6,  // 11: tessaly.vault.v1.RestoreDiff.records:type_name -> tessaly.vault.v1.RecordDiff
+	4,  // 12: tessaly.vault.v1.RestoreDiff.plan:type_name -> tessaly.vault.v1.RestorePlan
+	15, // 13: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	17, // 14: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
+	15, // 15: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
+	16, // 16: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
+	17, // 17: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
+	10, // 18: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
+	0,  // 19: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	0,  // 20: tessaly.vault.v1.RestoreService.DiffRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	1,  // 21: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
+	7,  // 22: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
+	9,  // 23: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
+	9,  // 24: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	9,  // 25: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	4,  // 26: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
+	5,  // 27: tessaly.vault.v1.RestoreService.DiffRestore:output_type -> tessaly.vault.v1.RestoreDiff
+	2,  // 28: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
+	8,  // 29: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
+	11, // 30: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
+	18, // 31: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	18, // 32: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_restore_proto_init() }
@@ -919,7 +1123,7 @@ func file_api_tessaly_vault_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_restore_proto_rawDesc), len(file_api_tessaly_vault_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

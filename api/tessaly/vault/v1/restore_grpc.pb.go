@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	RestoreService_PlanRestore_FullMethodName       = "/tessaly.vault.v1.RestoreService/PlanRestore"
+	RestoreService_DiffRestore_FullMethodName       = "/tessaly.vault.v1.RestoreService/DiffRestore"
 	RestoreService_FindEarlierWrites_FullMethodName = "/tessaly.vault.v1.RestoreService/FindEarlierWrites"
 	RestoreService_ApproveRestore_FullMethodName    = "/tessaly.vault.v1.RestoreService/ApproveRestore"
 	RestoreService_GetApproval_FullMethodName       = "/tessaly.vault.v1.RestoreService/GetApproval"
@@ -38,6 +39,8 @@ type RestoreServiceClient interface {
 	// PlanRestore counts what a restore would change, and writes nothing. It fails with OUT_OF_RANGE, and
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(ctx context.Context, in *PlanRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
+	// DiffRestore is PlanRestore, but first sends every record that the restore would change. The last message has the plan.
+	DiffRestore(ctx context.Context, in *PlanRestoreRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RestoreDiff], error)
 	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
 	// blocked_principals made at or before the target time, which the restore therefore keeps or brings back.
 	FindEarlierWrites(ctx context.Context, in *FindEarlierWritesRequest, opts ...grpc.CallOption) (*EarlierWrites, error)
@@ -69,6 +72,25 @@ func (c *restoreServiceClient) PlanRestore(ctx context.Context, in *PlanRestoreR
 	}
 	return out, nil
 }
+
+func (c *restoreServiceClient) DiffRestore(ctx context.Context, in *PlanRestoreRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RestoreDiff], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &RestoreService_ServiceDesc.Streams[0], RestoreService_DiffRestore_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PlanRestoreRequest, RestoreDiff]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RestoreService_DiffRestoreClient = grpc.ServerStreamingClient[RestoreDiff]
 
 func (c *restoreServiceClient) FindEarlierWrites(ctx context.Context, in *FindEarlierWritesRequest, opts ...grpc.CallOption) (*EarlierWrites, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -130,6 +152,8 @@ type RestoreServiceServer interface {
 	// PlanRestore counts what a restore would change, and writes nothing. It fails with OUT_OF_RANGE, and
 	// names the restorable intervals, if the copy's history does not cover the target time.
 	PlanRestore(context.Context, *PlanRestoreRequest) (*RestorePlan, error)
+	// DiffRestore is PlanRestore, but first sends every record that the restore would change. The last message has the plan.
+	DiffRestore(*PlanRestoreRequest, grpc.ServerStreamingServer[RestoreDiff]) error
 	// FindEarlierWrites counts the writes in the range that the specification's changed_by_principal and
 	// blocked_principals made at or before the target time, which the restore therefore keeps or brings back.
 	FindEarlierWrites(context.Context, *FindEarlierWritesRequest) (*EarlierWrites, error)
@@ -154,6 +178,9 @@ type UnimplementedRestoreServiceServer struct{}
 
 func (UnimplementedRestoreServiceServer) PlanRestore(context.Context, *PlanRestoreRequest) (*RestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanRestore not implemented")
+}
+func (UnimplementedRestoreServiceServer) DiffRestore(*PlanRestoreRequest, grpc.ServerStreamingServer[RestoreDiff]) error {
+	return status.Error(codes.Unimplemented, "method DiffRestore not implemented")
 }
 func (UnimplementedRestoreServiceServer) FindEarlierWrites(context.Context, *FindEarlierWritesRequest) (*EarlierWrites, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindEarlierWrites not implemented")
@@ -208,6 +235,17 @@ func _RestoreService_PlanRestore_Handler(srv interface{}, ctx context.Context, d
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _RestoreService_DiffRestore_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(PlanRestoreRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RestoreServiceServer).DiffRestore(m, &grpc.GenericServerStream[PlanRestoreRequest, RestoreDiff]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RestoreService_DiffRestoreServer = grpc.ServerStreamingServer[RestoreDiff]
 
 func _RestoreService_FindEarlierWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FindEarlierWritesRequest)
@@ -331,6 +369,12 @@ var RestoreService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _RestoreService_CancelRestore_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "DiffRestore",
+			Handler:       _RestoreService_DiffRestore_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/tessaly/vault/v1/restore.proto",
 }

@@ -38,6 +38,8 @@ const (
 	GapReason_GAP_REASON_NODE_UNREACHABLE GapReason = 5
 	// The vault has the entries, but their commit times contradict the times at which it received them.
 	GapReason_GAP_REASON_CLOCK_MISMATCH GapReason = 6
+	// The entries precede the copy's oldest one. Only an EventPage has this reason.
+	GapReason_GAP_REASON_EXPIRED GapReason = 7
 )
 
 // Enum value maps for GapReason.
@@ -50,6 +52,7 @@ var (
 		4: "GAP_REASON_EPOCH_BOUNDARY",
 		5: "GAP_REASON_NODE_UNREACHABLE",
 		6: "GAP_REASON_CLOCK_MISMATCH",
+		7: "GAP_REASON_EXPIRED",
 	}
 	GapReason_value = map[string]int32{
 		"GAP_REASON_UNSPECIFIED":      0,
@@ -59,6 +62,7 @@ var (
 		"GAP_REASON_EPOCH_BOUNDARY":   4,
 		"GAP_REASON_NODE_UNREACHABLE": 5,
 		"GAP_REASON_CLOCK_MISMATCH":   6,
+		"GAP_REASON_EXPIRED":          7,
 	}
 )
 
@@ -1273,7 +1277,7 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"1\n" +
 	"\x0ePolicyResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
-	"shardCount*\xe0\x01\n" +
+	"shardCount*\xf8\x01\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16GAP_REASON_FEED_BEHIND\x10\x01\x12\x1e\n" +
@@ -1281,7 +1285,8 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x18GAP_REASON_IMAGE_MISSING\x10\x03\x12\x1d\n" +
 	"\x19GAP_REASON_EPOCH_BOUNDARY\x10\x04\x12\x1f\n" +
 	"\x1bGAP_REASON_NODE_UNREACHABLE\x10\x05\x12\x1d\n" +
-	"\x19GAP_REASON_CLOCK_MISMATCH\x10\x06*\xea\x02\n" +
+	"\x19GAP_REASON_CLOCK_MISMATCH\x10\x06\x12\x16\n" +
+	"\x12GAP_REASON_EXPIRED\x10\a*\xea\x02\n" +
 	"\tAlarmType\x12\x1a\n" +
 	"\x16ALARM_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fALARM_TYPE_FORK\x10\x01\x12\x18\n" +

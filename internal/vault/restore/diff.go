@@ -1,0 +1,85 @@
+package restore
+
+import (
+	"context"
+	"slices"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+)
+
+// DiffFunc receives the records that a plan changes. The shards call it concurrently.
+type DiffFunc func(*vaultv1.RecordDiff) error
+
+// describeStep counts a removed token by its issuer, and passes the step to the plan's DiffFunc if there is one.
+func (p *planner) describeStep(ctx context.Context, account *accountChanges, s step) (err error) {
+	diff := &vaultv1.RecordDiff{Account: account.name}
+	if removal := s.message.GetRemoveToken(); removal != nil {
+		if diff.IssuedBy, err = p.findIssuer(ctx, account.name, s.change); err != nil {
+			return err
+		}
+		diff.Action, diff.TokenId = "remove", token.ID(removal.GetTokenId()).String()
+		addWriteCount(p.plan.GetRemovedTokens(), diff.GetIssuedBy(), 1)
+	}
+	if p.visitDiff == nil {
+		return nil
+	}
+	if restoration := s.message.GetRestoreToken(); restoration != nil {
+		diff.Action, diff.TokenId, diff.RestoredScopes = "recreate", token.ID(restoration.GetTokenId()).String(), restoration.GetRow().GetScopes()
+		if s.isLiveToken {
+			diff.Action, diff.CurrentScopes, diff.ChangedFields = "revert", diff.GetRestoredScopes(), []string{"document"}
+		}
+	} else if restoration := s.message.GetRestoreAccount(); restoration != nil {
+		describeAccountStep(diff, s.liveAccount, restoration.GetRow(), restoration.Document != nil)
+	}
+	if s.change != nil {
+		for _, writer := range s.change.writers {
+			// The sweep has no principal.
+			if writer.Principal != "" {
+				diff.Writers = append(diff.Writers, writer.Principal)
+			}
+		}
+		slices.Sort(diff.GetWriters())
+	}
+	return p.visitDiff(diff)
+}
+
+// describeAccountStep takes nil for an absent row.
+func describeAccountStep(diff *vaultv1.RecordDiff, live, target *logentry.AccountRow, changesDocument bool) {
+	diff.CurrentScopes, diff.RestoredScopes, diff.RestoredDisabled = live.GetScopes(), target.GetScopes(), target.GetDisabled()
+	switch {
+	case live == nil:
+		diff.Action = "recreate"
+	case target == nil:
+		diff.Action = "remove"
+	case live.GetUid() != target.GetUid():
+		diff.Action = "replace"
+	default:
+		diff.Action = "revert"
+		if live.GetDisabled() != target.GetDisabled() {
+			diff.ChangedFields = append(diff.ChangedFields, "disabled")
+		}
+		if changesDocument {
+			diff.ChangedFields = append(diff.ChangedFields, "document")
+		}
+		if !slices.Equal(live.GetScopes(), target.GetScopes()) {
+			diff.ChangedFields = append(diff.ChangedFields, "scopes")
+		}
+	}
+}
+
+// findIssuer returns "" if the history lacks the token's issuance.
+func (p *planner) findIssuer(ctx context.Context, name string, change *rowChange) (string, error) {
+	if change.liveOperation.IsIssuance() {
+		return change.livePrincipal, nil
+	}
+	for version, err := range p.shard.ScanKeyHistory(ctx, logentry.TokenKey(logentry.KindToken, name, change.key.UID, change.key.TokenID)) {
+		if err != nil {
+			return "", err
+		} else if !version.Deleted && version.Operation.IsIssuance() {
+			return version.Principal, nil
+		}
+	}
+	return "", nil
+}
