@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -119,7 +120,9 @@ func streamChunks(view *statedb.View, end []byte, builder chunkBuilder, send fun
 	}
 	builder.position = state.GetPosition()
 	var sendErr error
+	var yielder nonblocking.Yielder
 	err = view.Scan(nil, end, func(key, value []byte) bool {
+		yielder.YieldIfDue()
 		if len(builder.data) >= chunkBytes {
 			sendErr = send(builder.takeChunk())
 		}

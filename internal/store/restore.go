@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -234,7 +235,9 @@ func streamLiveRows(view *statedb.View, position *logentry.Position, kind logent
 	builder, readBytes := chunkBuilder{position: position}, 0
 	var sendErr error
 	start, end := names.KeyBounds(kind)
+	var yielder nonblocking.Yielder
 	err := view.Scan(start, end, func(key, value []byte) bool {
+		yielder.YieldIfDue()
 		if readBytes >= chunkBytes {
 			readBytes, sendErr = 0, send(builder.takeChunk())
 		}

@@ -7,6 +7,8 @@ package cpushare
 import (
 	"runtime"
 	"sync"
+
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 // processorsPerSlot leaves two thirds of the processors to everything else.
@@ -30,7 +32,13 @@ func (s *Share) Acquire() {
 	s.slotCount = slotCount
 	s.admitWaiters()
 	s.mutex.Unlock()
-	<-admitted
+	select {
+	case <-admitted:
+	default:
+		<-admitted
+		// Each computation wakes the next on its own processor, which would never run out of work.
+		nonblocking.Yield()
+	}
 }
 
 // Release ends the computation of one call of Acquire.

@@ -4,7 +4,7 @@
 // of them is always in their processor's local run queue. The Go scheduler then takes a goroutine from the global
 // queue only once per 61 time slices, and that queue is where network readers wait while no processor is idle. On one
 // core they waited up to 490 ms each, which caused elections (journal/separate-machines.md). A writer that yields
-// joins the global queue behind them.
+// lets them go first.
 //
 // It also buffers those files, for which Pebble makes a system call per 4 KiB, and adds the directory syncs that
 // make a manifest rotation safe against a power loss.
@@ -13,19 +13,15 @@ package yieldfs
 import (
 	"bufio"
 	"errors"
-	"runtime"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
-const (
-	// yieldInterval is the shortest time between two yields of one file's writer.
-	yieldInterval = time.Millisecond
-	bufferBytes   = 128 << 10
-)
+const bufferBytes = 128 << 10
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
@@ -44,7 +40,7 @@ func (s fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	writer, _ := writers.Get().(*bufio.Writer)
 	writer.Reset(created)
-	return &file{File: created, writer: writer, lastYieldTime: time.Now()}, nil
+	return &file{File: created, writer: writer}, nil
 }
 
 func (s fileSystem) Unwrap() vfs.FS { return s.FS }
@@ -53,15 +49,12 @@ func (s fileSystem) Unwrap() vfs.FS { return s.FS }
 type file struct {
 	vfs.File
 	// writer is nil after Close.
-	writer        *bufio.Writer
-	lastYieldTime time.Time
+	writer  *bufio.Writer
+	yielder nonblocking.Yielder
 }
 
 func (f *file) Write(data []byte) (int, error) {
-	if time.Since(f.lastYieldTime) >= yieldInterval {
-		runtime.Gosched()
-		f.lastYieldTime = time.Now()
-	}
+	f.yielder.YieldIfDue()
 	return f.writer.Write(data)
 }
 
