@@ -28,6 +28,11 @@ const (
 	fullRateCoreCount     = 4
 	// minImportRate is about 8,000 tokens per second, each of which takes three steps.
 	minImportRate = 48 << 20
+	// A shard's part of a batch is bulk work from minPacedBatchBytes on. maxBatchDelay is far below a client's timeout for an
+	// attempt and registry.AuthorizationLifetime, either of which would cause a repeat.
+	minPacedBatchBytes = 32 << 10
+	minBatchRate       = 24 << 20
+	maxBatchDelay      = 400 * time.Millisecond
 	// pausedImportRate is about 40 tokens per second. Imports that are too few to cause a copy's lag continue during a pause.
 	pausedImportRate = 256 << 10
 	// stepCostBytes is the work for a step of a restore or import apart from its bytes: its reads, its rows on every
@@ -43,9 +48,9 @@ const (
 
 // backgroundPacing holds the pacers of a store's bulk work.
 type backgroundPacing struct {
-	controller                *pacing.Controller
-	restore, imports, catchUp *pacing.Pacer
-	pausedImports             *rate.Limiter
+	controller                         *pacing.Controller
+	restore, imports, batches, catchUp *pacing.Pacer
+	pausedImports                      *rate.Limiter
 }
 
 func newBackgroundPacing(options *Options) backgroundPacing {
@@ -55,6 +60,7 @@ func newBackgroundPacing(options *Options) backgroundPacing {
 		pausedImports: rate.NewLimiter(pausedImportRate, pausedImportRate),
 		restore:       controller.AddPacer(options.MinRestoreRate, restoreSlowdown),
 		imports:       controller.AddPacer(scaleMinRate(minImportRate, runtime.GOMAXPROCS(0)), importSlowdown),
+		batches:       controller.AddRequestPacer(scaleMinRate(minBatchRate, runtime.GOMAXPROCS(0)), importSlowdown, maxBatchDelay),
 		catchUp:       controller.AddPacer(minCatchUpRate, catchUpSlowdown),
 	}
 }
@@ -64,10 +70,21 @@ func scaleMinRate(fullRate int64, coreCount int) int64 {
 	return max(fullRate*int64(min(coreCount, fullRateCoreCount))/fullRateCoreCount, fullRate/2)
 }
 
-// recordTask reports the time from a task's admission to its result.
+// recordTask reports the time from the admission of a submission's first task to the result.
 func (p *backgroundPacing) recordTask(task *Task, latency time.Duration) {
-	if task.Priority != PriorityBackground && task.ByteCount <= maxSampledWriteBytes {
+	if task.Priority != PriorityBackground && task.Pacer == nil && task.ByteCount <= maxSampledWriteBytes {
 		p.controller.RecordWrite(latency)
+	}
+}
+
+// paceLargeBatch delays the first task of a large batch for all of them, which then follow each other as usual.
+func (p *backgroundPacing) paceLargeBatch(tasks []Task, operationCount int) {
+	cost := 0
+	for index := range tasks {
+		cost += tasks[index].PacedBytes
+	}
+	if operationCount > 1 && tasks[0].Priority == PriorityWrite && cost-operationCount*stepCostBytes >= minPacedBatchBytes {
+		tasks[0].Pacer, tasks[0].PacedBytes = p.batches, cost
 	}
 }
 

@@ -105,6 +105,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 			},
 		}
 	}
+	s.pacing.paceLargeBatch(tasks, len(request.GetOperations()))
 	return tasks
 }
 

@@ -90,7 +90,7 @@ func (s *Store) trackVault(now time.Duration) {
 
 // checkBulkLag refuses the tasks of an import or restore, whose caller repeats them, while a vault copy lags behind that work.
 func (s *Store) checkBulkLag(tasks []Task) error {
-	if tasks[0].Pacer == nil || !s.isBulkWorkPaused.Load() {
+	if tasks[0].Pacer == nil || tasks[0].Pacer == s.pacing.batches || !s.isBulkWorkPaused.Load() {
 		return nil
 	}
 	pacedBytes := 0

@@ -139,7 +139,7 @@ func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err err
 	entryBytes := int64(proposal.byteCount - previousBytes)
 	evaluated.addUnreleasedBytes(entryBytes - predictedBytes)
 	usage.lastEntryBytes.Store(entryBytes)
-	if evaluated.Pacer != nil && entryBytes > 0 {
+	if evaluated.Pacer != nil && evaluated.Priority == PriorityBackground && entryBytes > 0 {
 		l.replica.retention.bulkSequence.Store(proposal.position.GetSequence())
 	}
 

@@ -184,7 +184,7 @@ func (j *job) finish(err error) {
 	submitted.usage.admittedBytes.Add(-submitted.byteCount)
 	latency := store.options.Clock.Monotonic() - submitted.startTime
 	if store.metrics.recordTask(j.Priority, latency, err); err == nil {
-		store.pacing.recordTask(&j.Task, latency)
+		store.pacing.recordTask(&submitted.jobs[0].Task, latency)
 	}
 	submitted.done(outcome, err)
 }

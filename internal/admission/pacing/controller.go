@@ -8,6 +8,7 @@ package pacing
 
 import (
 	"context"
+	"math"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,8 @@ const (
 type Controller struct {
 	readClock func() time.Duration
 	pacers    []*Pacer
+	// hasChecks is set if the process answered checks during the last sample.
+	hasChecks atomic.Bool
 
 	writeCount, writeNanoseconds atomic.Int64
 	writes, scheduler            signal
@@ -55,8 +58,16 @@ func (s Slowdown) exceeds(limit Slowdown) bool {
 // toleratedSlowdown. It must be called before Run.
 func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown) *Pacer {
 	rate := float64(minBytesPerSecond)
-	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock}
+	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock, maxDelay: math.MaxInt64}
 	c.pacers = append(c.pacers, pacer)
+	return pacer
+}
+
+// AddRequestPacer is AddPacer for work whose caller has a timeout. Its Reserve returns at most maxDelay, and no delay unless
+// the process answers checks.
+func (c *Controller) AddRequestPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown, maxDelay time.Duration) *Pacer {
+	pacer := c.AddPacer(minBytesPerSecond, toleratedSlowdown)
+	pacer.maxDelay, pacer.isEnabled = maxDelay, c.hasChecks.Load
 	return pacer
 }
 
@@ -81,7 +92,8 @@ func (c *Controller) Run(ctx context.Context, isOverloaded, hasRecentChecks func
 		case <-ticker.C:
 			ticker.Advance()
 			metrics.Read(histogram)
-			wereChecksDelayed := probe.takeSample(hasRecentChecks != nil && hasRecentChecks() && !c.isIdle())
+			c.hasChecks.Store(hasRecentChecks != nil && hasRecentChecks())
+			wereChecksDelayed := probe.takeSample(c.hasChecks.Load() && !c.isIdle())
 			c.adjustRates(sumLatencies(histogram[0].Value.Float64Histogram()), wereChecksDelayed, isOverloaded())
 		}
 	}

@@ -2,7 +2,6 @@ package pacing
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 )
@@ -27,6 +26,9 @@ type Pacer struct {
 	minRate           float64
 	toleratedSlowdown Slowdown
 	readClock         func() time.Duration
+	// maxDelay bounds the result of Reserve, which is zero while isEnabled, unless nil, returns false.
+	maxDelay  time.Duration
+	isEnabled func() bool
 
 	mutex sync.Mutex
 	rate  float64
@@ -69,7 +71,12 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int, maxDelay time.Duration)
 }
 
 // Reserve returns the time until work of byteCount may start, which may be negative.
-func (p *Pacer) Reserve(byteCount int) time.Duration { return p.reserve(byteCount, math.MaxInt64) }
+func (p *Pacer) Reserve(byteCount int) time.Duration {
+	if p.isEnabled != nil && !p.isEnabled() {
+		return 0
+	}
+	return p.reserve(byteCount, p.maxDelay)
+}
 
 func (p *Pacer) reserve(byteCount int, maxDelay time.Duration) (delay time.Duration) {
 	p.mutex.Lock()
