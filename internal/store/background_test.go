@@ -107,3 +107,22 @@ func TestDefaultMinimumRestoreRateFollowsTheCores(t *testing.T) {
 		require.Equal(t, expected, scaleMinRate(defaultMinRestoreRate, coreCount), "core_count=%d", coreCount)
 	}
 }
+
+func TestOnlyLargeBatchesOfOrdinaryWritesArePaced(t *testing.T) {
+	pacers := backgroundPacing{batches: new(pacing.Pacer)}
+	for name, test := range map[string]struct {
+		priority                  Priority
+		operationCount, byteCount int
+		isPaced                   bool
+	}{
+		"large batch":    {PriorityWrite, 300, minPacedBatchBytes, true},
+		"small batch":    {PriorityWrite, 300, minPacedBatchBytes - 1, false},
+		"large document": {PriorityWrite, 1, registry.MaxDocumentSize, false},
+		"revocations":    {PriorityRevocation, 300, minPacedBatchBytes, false},
+	} {
+		tasks := []Task{{Priority: test.priority, PacedBytes: test.byteCount}, {PacedBytes: test.operationCount * stepCostBytes}}
+		pacers.paceLargeBatch(tasks, test.operationCount)
+		require.Equal(t, test.isPaced, tasks[0].Pacer != nil, name)
+		require.Nil(t, tasks[1].Pacer, name)
+	}
+}

@@ -208,3 +208,15 @@ func TestThrottledWorkKeepsItsMinimumRateUntilItIsReleased(t *testing.T) {
 		require.Equal(t, isThrottled, s.pacer.GetRate() == testMinRate)
 	}
 }
+
+func TestRequestPacerDelaysOnlyBesideChecksAndWithinItsBound(t *testing.T) {
+	controller := newSimulation().controller
+	pacer := controller.AddRequestPacer(testMinRate, Slowdown{}, 1500*time.Millisecond)
+	for range 3 {
+		require.Zero(t, pacer.Reserve(testMinRate))
+	}
+	controller.hasChecks.Store(true)
+	for _, expected := range []time.Duration{0, time.Second, 1500 * time.Millisecond, 1500 * time.Millisecond} {
+		require.Equal(t, expected, pacer.Reserve(testMinRate))
+	}
+}

@@ -3,10 +3,11 @@ package yieldfs
 import (
 	"io"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/base/nonblocking"
 )
 
 func TestOnlyTableAndBlobWritersYield(t *testing.T) {
@@ -14,14 +15,12 @@ func TestOnlyTableAndBlobWritersYield(t *testing.T) {
 		inner := vfs.NewMem()
 		created, err := Wrap(inner).Create(name, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		createTime := time.Now()
-		time.Sleep(yieldInterval)
 		_, err = created.Write([]byte("block"))
 		require.NoError(t, err)
 		require.NoError(t, created.Close())
 
 		wrapped, isWrapped := created.(*file)
-		require.Equal(t, expected, isWrapped && wrapped.lastYieldTime.After(createTime), name)
+		require.Equal(t, expected, isWrapped && wrapped.yielder != nonblocking.Yielder{}, name)
 		opened, err := inner.Open(name)
 		require.NoError(t, err)
 		content, err := io.ReadAll(opened)
