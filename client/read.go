@@ -25,7 +25,7 @@ const (
 	StateParentDeleted  = tessalyv1.RecordState_RECORD_STATE_PARENT_DELETED
 )
 
-// Account is an account record. Listings omit Document.
+// Account is an account record. Listings omit Document without IncludeDocuments.
 type Account struct {
 	Name       string
 	UID        uint64
@@ -80,12 +80,17 @@ type KeyRange struct {
 type ReadOption func(*readSettings)
 
 type readSettings struct {
-	allowStale bool
+	allowStale, includeDocuments bool
 }
 
 // AllowStale accepts data up to 2 seconds old, without a quorum round. Such records have no State.
 func AllowStale() ReadOption {
 	return func(settings *readSettings) { settings.allowStale = true }
+}
+
+// IncludeDocuments makes ListAccounts return each account's Document. The listing fails if a server has an earlier release.
+func IncludeDocuments() ReadOption {
+	return func(settings *readSettings) { settings.includeDocuments = true }
 }
 
 func resolveReadOptions(options []ReadOption) readSettings {
@@ -122,11 +127,15 @@ func (c *Client) GetToken(ctx context.Context, tokenID string, options ...ReadOp
 // ListAccounts iterates over the accounts in a range, in name order. Pages are read as needed and do
 // not form a snapshot. An error is the last element.
 func (c *Client) ListAccounts(ctx context.Context, keyRange KeyRange, options ...ReadOption) iter.Seq2[Account, error] {
+	settings := resolveReadOptions(options)
 	return iteratePages(convertAccount, func(pageToken string) ([]*tessalyv1.Account, string, error) {
 		page, err := tessalyv1.NewRegistryServiceClient(c.Connection()).ListAccounts(ctx, &tessalyv1.ListAccountsRequest{
 			Range:    &tessalyv1.KeyRange{Prefix: keyRange.Prefix, Start: keyRange.Start, End: keyRange.End},
-			PageSize: listPageSize, PageToken: pageToken, AllowStale: resolveReadOptions(options).allowStale,
+			PageSize: listPageSize, PageToken: pageToken, AllowStale: settings.allowStale, IncludeDocuments: settings.includeDocuments,
 		})
+		if err == nil && settings.includeDocuments && !page.GetIncludesDocuments() {
+			err = &Error{Reason: ReasonFailedPrecondition, Message: "a gateway or store has a release that lists no documents; finish the upgrade"}
+		}
 		return page.GetAccounts(), page.GetNextPageToken(), err
 	})
 }

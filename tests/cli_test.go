@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -53,7 +54,18 @@ func TestImportListAndExportCommands(t *testing.T) {
 	var lines strings.Builder
 	const accountCount = registry.MaxPageSize + 50
 	for index := range accountCount {
-		fmt.Fprintf(&lines, `{"name":"imported/%04d","scopes":["read"],"document":"%d"}`+"\n", index, index)
+		document := fmt.Sprint(index)
+		if index%200 == 0 {
+			// These fill a page once they are decompressed.
+			document = strings.Repeat("x", registry.MaxDocumentSize)
+		}
+		if index >= accountCount-3 {
+			// These fill a shard's list.
+			random := make([]byte, registry.MaxDocumentSize/4)
+			_, _ = rand.Read(random)
+			document = fmt.Sprintf("%x", random)
+		}
+		fmt.Fprintf(&lines, `{"name":"imported/%04d","scopes":["read"],"document":"%s"}`+"\n", index, document)
 	}
 	runner.withStdin(lines.String()).runJSON(exitSuccess, "account", "import", "-")
 	runner.runJSON(exitSuccess, "account", "create", "other")

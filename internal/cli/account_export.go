@@ -17,8 +17,11 @@ import (
 	"github.com/tessaly/registry/internal/cli/importfile"
 )
 
-// exportBatchCount is the number of accounts that are read concurrently and held in memory.
-const exportBatchCount = 128
+const (
+	// exportReadAheadCount is the number of accounts that wait in memory for the output.
+	exportReadAheadCount = 256
+	exportBufferSize     = 256 << 10
+)
 
 // exportOutput is the JSON result of an export.
 type exportOutput struct {
@@ -92,58 +95,48 @@ type accountExporter struct {
 	output   exportOutput
 }
 
+// exportAccounts reads the next page while it writes one.
 func (e *accountExporter) exportAccounts(ctx context.Context, keyRange client.KeyRange, output io.Writer) error {
-	buffer := bufio.NewWriter(output)
-	encoder := json.NewEncoder(buffer)
-	encoder.SetEscapeHTML(false)
-	var names []string
-	for account, err := range e.client.ListAccounts(ctx, keyRange) {
-		if err != nil {
-			return err
-		}
-		if names = append(names, account.Name); len(names) == exportBatchCount {
-			if err := e.exportBatch(ctx, names, encoder); err != nil {
+	accounts := make(chan client.Account, exportReadAheadCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(accounts)
+		for account, err := range e.client.ListAccounts(ctx, keyRange, client.IncludeDocuments()) {
+			if err != nil {
 				return err
 			}
-			names = names[:0]
+			select {
+			case accounts <- account:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-	}
-	return errors.Join(e.exportBatch(ctx, names, encoder), buffer.Flush())
+		return nil
+	})
+	group.Go(func() error { return e.writeAccounts(accounts, output) })
+	return group.Wait()
 }
 
-// exportBatch reads each account again, because listings omit documents.
-func (e *accountExporter) exportBatch(ctx context.Context, names []string, encoder *json.Encoder) error {
-	accounts := make([]client.Account, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, name := range names {
-		group.Go(func() (err error) {
-			if accounts[index], err = e.client.GetAccount(ctx, name); err != nil && client.ReasonOf(err) != client.ReasonNotFound {
-				return fmt.Errorf("read account %s: %w", name, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, account := range accounts {
-		switch {
-		case account.Name == "": // It was deleted after the listing.
-		case account.State == client.StateRevoked:
+func (e *accountExporter) writeAccounts(accounts <-chan client.Account, output io.Writer) error {
+	buffer := bufio.NewWriterSize(output, exportBufferSize)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	for account := range accounts {
+		if account.State == client.StateRevoked {
 			e.output.RevokedCount++
-		default:
-			line := accountLine{
-				Name: account.Name, Scopes: account.Scopes, Disabled: account.State == client.StateDisabled,
-				DocumentFields: importfile.EncodeDocument(account.Document),
-			}
-			if err := encoder.Encode(line); err != nil {
-				return fmt.Errorf("write account %s: %w", account.Name, err)
-			}
-			e.output.ExportedCount++
+			continue
 		}
+		line := accountLine{
+			Name: account.Name, Scopes: account.Scopes, Disabled: account.State == client.StateDisabled,
+			DocumentFields: importfile.EncodeDocument(account.Document),
+		}
+		if err := encoder.Encode(line); err != nil {
+			return fmt.Errorf("write account %s: %w", account.Name, err)
+		}
+		e.output.ExportedCount++
+		e.progress.reportCount(e.output.ExportedCount)
 	}
-	e.progress.reportCount(e.output.ExportedCount)
-	return nil
+	return buffer.Flush()
 }
 
 func (e *accountExporter) printSummary(text io.Writer) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,9 +10,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -21,9 +25,10 @@ import (
 
 const (
 	// A batch is sent once it reaches either limit. With one more account it stays below the server's.
-	maxImportBatchCount = 1000
-	maxImportBatchSize  = registry.MaxBatchSize / 2
-	progressInterval    = time.Second
+	maxImportBatchCount        = 1000
+	maxImportBatchSize         = registry.MaxBatchSize / 2
+	maxConcurrentImportBatches = 6
+	progressInterval           = time.Second
 )
 
 // accountLine is one line of an import or export file.
@@ -52,7 +57,8 @@ func newAccountImportCommand(app *application) *cobra.Command {
 string, or a JSON object or array, whose text is stored as it stands in the line.
 
 The import is not atomic. It stops at the first error and names the line; accounts that were created
-stay. Repeat it with --skip-existing to continue.`,
+stay, and after a rejection they can include those of later lines. Repeat it with --skip-existing to
+continue.`,
 		Example: `  tessaly account import accounts.jsonl
   echo '{"name": "payments/prod/ledger", "scopes": ["ledger:read"]}' | tessaly account import -`,
 		Args: requireArgument("FILE"),
@@ -72,69 +78,141 @@ stay. Repeat it with --skip-existing to continue.`,
 	return command
 }
 
-// accountImporter sends the accounts of a file in batches.
+// accountImporter parses and sends the batches of a file concurrently.
 type accountImporter struct {
 	client       *client.Client
 	skipExisting bool
-	progress     *countProgress
-	output       importOutput
+	// hasFailed keeps further batches from being sent.
+	hasFailed atomic.Bool
+	// linesByName finds repeated names, which the cluster would not tell from accounts of an earlier run with
+	// --skip-existing. The batches use it in turn.
+	linesByName map[string]int
 
-	// The unsent batch. operations[i] came from line lineNumbers[i].
-	operations  []client.Operation
-	lineNumbers []int
-	batchSize   int
+	// mutex guards progress and output.
+	mutex    sync.Mutex
+	progress *countProgress
+	output   importOutput
 }
 
+// accountBatch is consecutive lines of the input, without the blank ones.
+type accountBatch struct {
+	lines       [][]byte
+	lineNumbers []int
+	size        int
+}
+
+// importAccounts returns the error of the first line that has one.
 func (i *accountImporter) importAccounts(ctx context.Context, input io.Reader) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentImportBatches)
+	var batchErrors []*error
+	previousChecked := make(chan struct{})
+	close(previousChecked)
+	i.linesByName = make(map[string]int)
+	readErr := i.readBatches(input, func(batch accountBatch) {
+		batchErr, turn, checked := new(error), previousChecked, make(chan struct{})
+		batchErrors, previousChecked = append(batchErrors, batchErr), checked
+		group.Go(func() error {
+			*batchErr = i.importBatch(ctx, batch, turn, checked)
+			return nil
+		})
+	})
+	_ = group.Wait() // The errors are in batchErrors.
+	for _, batchErr := range batchErrors {
+		if *batchErr != nil {
+			return *batchErr
+		}
+	}
+	if readErr == nil && len(batchErrors) == 0 {
+		return newUsageError("the input has no account, expected one JSON object per line")
+	}
+	return readErr
+}
+
+func (i *accountImporter) readBatches(input io.Reader, startBatch func(accountBatch)) error {
 	lines := importfile.NewLineReader(input)
-	// With --skip-existing, the cluster would not tell a repeated name from an account of an earlier run.
-	linesByName := make(map[string]int)
-	for lines.Scan() {
-		line, lineNumber := bytes.TrimSpace(lines.GetLine()), lines.Number
-		if len(line) == 0 {
-			continue
+	var batch accountBatch
+	for !i.hasFailed.Load() && lines.Scan() {
+		if line := bytes.TrimSpace(lines.GetLine()); len(line) > 0 {
+			batch = accountBatch{append(batch.lines, bytes.Clone(line)), append(batch.lineNumbers, lines.Number), batch.size + len(line)}
 		}
-		operation, size, err := parseAccountLine(line)
-		if previous, found := linesByName[operation.Name]; err == nil && found {
-			err = fmt.Errorf("name=%q is also on line %d", operation.Name, previous)
-		}
-		if linesByName[operation.Name] = lineNumber; err != nil {
-			return &client.Error{Reason: client.ReasonInvalidArgument, Message: fmt.Sprintf("line %d: %v", lineNumber, err)}
-		}
-		i.operations, i.lineNumbers, i.batchSize = append(i.operations, operation), append(i.lineNumbers, lineNumber), i.batchSize+size
-		if len(i.operations) == maxImportBatchCount || i.batchSize >= maxImportBatchSize {
-			if err := i.sendBatch(ctx); err != nil {
-				return err
-			}
+		if len(batch.lines) == maxImportBatchCount || batch.size >= maxImportBatchSize {
+			startBatch(batch)
+			batch = accountBatch{}
 		}
 	}
 	if err := lines.GetError(); err != nil {
 		return fmt.Errorf("line %d: %w", lines.Number+1, err)
 	}
-	if len(linesByName) == 0 {
-		return newUsageError("the input has no account, expected one JSON object per line")
+	if len(batch.lines) > 0 {
+		startBatch(batch)
 	}
-	return i.sendBatch(ctx)
+	return nil
 }
 
-// parseAccountLine returns a line's operation and its encoded size. It applies the server's
+// importBatch sends nothing unless its lines and all earlier ones are valid. The previous batch closes turn, and this one
+// closes checked, once hasFailed reflects its lines.
+func (i *accountImporter) importBatch(ctx context.Context, batch accountBatch, turn <-chan struct{}, checked chan<- struct{}) error {
+	accounts, err := parseAccountBatch(batch)
+	<-turn
+	if err = cmp.Or(i.recordNames(accounts, batch.lineNumbers), err); err != nil {
+		i.hasFailed.Store(true)
+	}
+	hasFailed := i.hasFailed.Load()
+	if close(checked); hasFailed {
+		return err
+	}
+	operations := convertAll(accounts, func(account client.CreateAccount) client.Operation { return account })
+	results, _ := i.client.WriteBatch(ctx, operations) // Each result has its own error.
+	if err = i.countResults(results, batch.lineNumbers); err != nil {
+		i.hasFailed.Store(true)
+	}
+	return err
+}
+
+// parseAccountBatch returns the accounts before the first invalid line.
+func parseAccountBatch(batch accountBatch) (accounts []client.CreateAccount, err error) {
+	for index, line := range batch.lines {
+		account, err := parseAccountLine(line)
+		if err != nil {
+			return accounts, newAccountLineError(batch.lineNumbers[index], err)
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts, nil
+}
+
+func (i *accountImporter) recordNames(accounts []client.CreateAccount, lineNumbers []int) error {
+	for index, account := range accounts {
+		if previous, found := i.linesByName[account.Name]; found {
+			return newAccountLineError(lineNumbers[index], fmt.Errorf("name=%q is also on line %d", account.Name, previous))
+		}
+		i.linesByName[account.Name] = lineNumbers[index]
+	}
+	return nil
+}
+
+func newAccountLineError(lineNumber int, cause error) error {
+	return &client.Error{Reason: client.ReasonInvalidArgument, Message: fmt.Sprintf("line %d: %v", lineNumber, cause)}
+}
+
+// parseAccountLine returns a line's operation. It applies the server's
 // validation, because the server rejects a whole batch for one malformed operation.
-func parseAccountLine(line []byte) (client.CreateAccount, int, error) {
+func parseAccountLine(line []byte) (client.CreateAccount, error) {
 	account, err := decodeAccountLine(line)
 	if err != nil {
-		return client.CreateAccount{}, 0, err
+		return client.CreateAccount{}, err
 	}
 	document, err := account.Decode()
 	if err != nil {
-		return client.CreateAccount{}, 0, err
+		return client.CreateAccount{}, err
 	}
 	if len(document) > registry.MaxDocumentSize {
-		return client.CreateAccount{}, 0, fmt.Errorf("document size=%d, expected at most %d", len(document), registry.MaxDocumentSize)
+		return client.CreateAccount{}, fmt.Errorf("document size=%d, expected at most %d", len(document), registry.MaxDocumentSize)
 	}
 	request := &tessalyv1.CreateAccountRequest{Name: account.Name, Scopes: account.Scopes}
-	size := request.SizeVT() + len(document)
 	_, err = registry.PrepareOperation(&tessalyv1.Operation{Kind: &tessalyv1.Operation_CreateAccount{CreateAccount: request}}, time.Now())
-	return client.CreateAccount{Name: account.Name, Scopes: request.Scopes, Disabled: account.Disabled, Document: document}, size, err
+	return client.CreateAccount{Name: account.Name, Scopes: request.Scopes, Disabled: account.Disabled, Document: document}, err
 }
 
 // decodeAccountLine matches keys exactly. encoding/json would take "Disabled" as a second value of "disabled".
@@ -177,9 +255,10 @@ func decodeAccountLine(line []byte) (account accountLine, err error) {
 	return account, nil
 }
 
-// sendBatch counts every result of the unsent batch, and returns the first failure.
-func (i *accountImporter) sendBatch(ctx context.Context) error {
-	results, _ := i.client.WriteBatch(ctx, i.operations) // Each result has its own error.
+// countResults adds every result of a batch to the output, and returns the first failure.
+func (i *accountImporter) countResults(results []client.BatchResult, lineNumbers []int) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	var firstErr error
 	for index, result := range results {
 		switch {
@@ -191,10 +270,9 @@ func (i *accountImporter) sendBatch(ctx context.Context) error {
 		case i.skipExisting && client.ReasonOf(result.Err) == client.ReasonAlreadyExists:
 			i.output.SkippedCount++
 		case firstErr == nil:
-			firstErr = fmt.Errorf("line %d: %w", i.lineNumbers[index], result.Err)
+			firstErr = fmt.Errorf("line %d: %w", lineNumbers[index], result.Err)
 		}
 	}
-	i.operations, i.lineNumbers, i.batchSize = i.operations[:0], i.lineNumbers[:0], 0
 	i.progress.reportCount(i.output.CreatedCount + i.output.SkippedCount)
 	return firstErr
 }

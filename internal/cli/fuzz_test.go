@@ -30,9 +30,9 @@ func FuzzParseAccountLine(f *testing.F) {
 	f.Add([]byte(`{"name":"payments/ledger","scopes":["read"],"document":"{}"}`))
 	f.Add([]byte(`{"name":"a","disabled":true,"document_base64":"AAE="}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if account, size, err := parseAccountLine(line); err == nil {
+		if account, err := parseAccountLine(line); err == nil {
 			require.NotEmpty(t, account.Name)
-			require.LessOrEqual(t, len(account.Document), min(size, registry.MaxDocumentSize))
+			require.LessOrEqual(t, len(account.Document), min(len(line), registry.MaxDocumentSize))
 		}
 	})
 }

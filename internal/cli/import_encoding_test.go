@@ -19,7 +19,7 @@ func TestAccountAndReissueFilesRefuseAnUnpairedSurrogate(t *testing.T) {
 		return lines.GetLine()
 	}
 	for _, document := range []string{`"x?y"`, `"x\ud83dy"`} {
-		_, _, err := parseAccountLine(readLine(`{"name": "a", "document": ` + document + "}"))
+		_, err := parseAccountLine(readLine(`{"name": "a", "document": ` + document + "}"))
 		require.ErrorContains(t, err, "unpaired surrogate")
 		_, err = parseReissueLine(readLine(`{"account": "a", "document": `+document+"}"), 1)
 		require.ErrorContains(t, err, "unpaired surrogate")

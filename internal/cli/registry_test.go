@@ -44,6 +44,8 @@ type mockRegistry struct {
 	getTokenErr error
 	checkAnswer *tessalyv1.CheckResponse
 	lastToken   string
+	// listsNoDocuments stands for an earlier release.
+	listsNoDocuments bool
 }
 
 func startMockRegistry(t *testing.T) *mockRegistry {
@@ -86,9 +88,9 @@ func (m *mockRegistry) interceptCall(_ context.Context, request any, _ *grpc.Una
 	case *tessalyv1.GetAccountRequest:
 		return m.accounts[request.Name], nil
 	case *tessalyv1.ListAccountsRequest:
-		response := &tessalyv1.ListAccountsResponse{}
+		response := &tessalyv1.ListAccountsResponse{IncludesDocuments: request.IncludeDocuments && !m.listsNoDocuments}
 		for _, name := range slices.Sorted(maps.Keys(m.accounts)) {
-			response.Accounts = append(response.Accounts, &tessalyv1.Account{Name: name, Scopes: m.accounts[name].Scopes})
+			response.Accounts = append(response.Accounts, proto.CloneOf(m.accounts[name]))
 		}
 		return response, nil
 	default:
@@ -331,6 +333,29 @@ func TestImportExportRoundTrip(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "accounts.jsonl")
 	require.EqualValues(t, 1, mock.runJSON(t, exitSuccess, "", "account export "+path)["revoked_count"])
 	require.EqualValues(t, len(lines)-1, mock.runJSON(t, exitSuccess, "", "account import --skip-existing "+path)["skipped_count"])
+}
+
+func TestExportFailsIfTheServerListsNoDocuments(t *testing.T) {
+	mock := startMockRegistry(t)
+	mock.runLocked(func() { mock.listsNoDocuments = true })
+	_, stderr := mock.runCommand(t, exitFailure, "", "account export")
+	require.Contains(t, stderr, "finish the upgrade")
+}
+
+func TestImportSendsNothingAfterItsFirstInvalidLine(t *testing.T) {
+	var lines []string
+	for index := range 5 * maxImportBatchCount {
+		lines = append(lines, fmt.Sprintf(`{"name":"c/%04d"}`, index))
+	}
+	lines[2*maxImportBatchCount-1], lines[2*maxImportBatchCount] = lines[0], "{"
+	mock := startMockRegistry(t)
+	_, stderr := mock.runCommand(t, exitFailure, strings.Join(lines, "\n"), "account import -")
+	require.Contains(t, stderr, `line 2000: name="c/0000" is also on line 1`)
+	mock.runLocked(func() {
+		for name := range mock.accounts {
+			require.Less(t, name, "c/1000")
+		}
+	})
 }
 
 func TestImportErrorsNameTheLine(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ const (
 	// shardLimitSlack is added to twice a shard's even share of a page. Names spread over the shards by
 	// hash, so a page is then almost always full, and a listing reads about twice what it returns.
 	shardLimitSlack = 8
+	// maxDocumentPageBytes is below the default limit of gRPC clients, 4 MiB.
+	maxDocumentPageBytes = 3 << 20
 )
 
 // ListAccounts merges the shards. Each is read at its own time, so a page is not one snapshot.
@@ -47,17 +50,31 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 	defer read.Release()
 
 	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
+	listSize := uint64(min(registry.MaxPageBytes, 2*registry.MaxPageBytes/len(shards)))
+	if request.GetIncludeDocuments() {
+		// Documents fill the lists, so a smaller reservation would make every replica read twice.
+		if err := read.Add(responseCopyCount * int64(listSize) * int64(len(shards))); err != nil {
+			return nil, err
+		}
+		read.shardReadSize += listSize
+	}
+	var lacksDocuments atomic.Bool
 	lists := make([]shardList, len(shards))
 	group, groupContext := errgroup.WithContext(ctx)
 	for number, target := range shards {
 		group.Go(func() error {
 			response, err := read.readShard(groupContext, target, &nodepb.ReadRequest{
-				Stale: request.GetAllowStale(), MaxListSize: uint64(min(registry.MaxPageBytes, 2*registry.MaxPageBytes/len(shards))),
+				Stale: request.GetAllowStale(), MaxListSize: listSize,
 				Query: &nodepb.ReadRequest_ListAccounts{
-					ListAccounts: &nodepb.ListAccountsQuery{Start: []byte(names.Start), End: []byte(names.End), Limit: limit},
+					ListAccounts: &nodepb.ListAccountsQuery{
+						Start: []byte(names.Start), End: []byte(names.End), Limit: limit, IncludeDocuments: request.GetIncludeDocuments(),
+					},
 				},
 			})
 			lists[number] = shardList{response.GetAccounts(), response.GetTruncated() || len(response.GetAccounts()) == int(limit)}
+			if !response.GetIncludesDocuments() {
+				lacksDocuments.Store(true)
+			}
 			return err
 		})
 	}
@@ -65,11 +82,30 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 		return nil, err
 	}
 	accounts, hasMore := mergeAccounts(lists, int(listing.pageSize))
-	response := &tessalyv1.ListAccountsResponse{Accounts: accounts}
+	count, err := read.decompressPage(accounts)
+	if err != nil {
+		return nil, err
+	}
+	accounts, hasMore = slices.Clone(accounts[:count]), hasMore || count < len(accounts)
+	response := &tessalyv1.ListAccountsResponse{Accounts: accounts, IncludesDocuments: !lacksDocuments.Load()}
 	if hasMore {
 		response.NextPageToken = listing.encodePageToken(accounts[len(accounts)-1].GetName())
 	}
 	return holdResponse(ctx, read, response)
+}
+
+// decompressPage decompresses the documents of the first accounts, and returns how many fit in maxDocumentPageBytes.
+func (r *admittedRead) decompressPage(accounts []*tessalyv1.Account) (count int, err error) {
+	size := 0
+	for index, account := range accounts {
+		if account.Document, err = registry.DecompressDocument(account.GetDocument()); err != nil {
+			return 0, err
+		}
+		if size += account.SizeVT(); index > 0 && (size > maxDocumentPageBytes || r.Add(int64(len(account.GetDocument()))) != nil) {
+			return index, nil
+		}
+	}
+	return len(accounts), nil
 }
 
 // shardList is one shard's first accounts, sorted.

@@ -312,7 +312,7 @@ type Account struct {
 	Uid    uint64      `protobuf:"fixed64,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Scopes []string    `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	State  RecordState `protobuf:"varint,4,opt,name=state,proto3,enum=tessaly.v1.RecordState" json:"state,omitempty"`
-	// Omitted from listings.
+	// Omitted from listings without include_documents.
 	Document []byte `protobuf:"bytes,5,opt,name=document,proto3" json:"document,omitempty"`
 	// Increases with every change of the record.
 	Revision   uint64                 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -3159,11 +3159,13 @@ type ListAccountsRequest struct {
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// Zero selects 100. Values above 1,000 are lowered to 1,000. A page also ends at 1 MiB, so only an empty
 	// next_page_token ends a listing.
-	PageSize      int32  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	AllowStale    bool   `protobuf:"varint,4,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize   int32  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken  string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	AllowStale bool   `protobuf:"varint,4,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Returns each account's document too. A page then ends at 3 MiB.
+	IncludeDocuments bool `protobuf:"varint,5,opt,name=include_documents,json=includeDocuments,proto3" json:"include_documents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAccountsRequest) Reset() {
@@ -3224,13 +3226,22 @@ func (x *ListAccountsRequest) GetAllowStale() bool {
 	return false
 }
 
+func (x *ListAccountsRequest) GetIncludeDocuments() bool {
+	if x != nil {
+		return x.IncludeDocuments
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Confirms include_documents, which a gateway or store of an earlier release ignores.
+	IncludesDocuments bool `protobuf:"varint,3,opt,name=includes_documents,json=includesDocuments,proto3" json:"includes_documents,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListAccountsResponse) Reset() {
@@ -3275,6 +3286,13 @@ func (x *ListAccountsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListAccountsResponse) GetIncludesDocuments() bool {
+	if x != nil {
+		return x.IncludesDocuments
+	}
+	return false
 }
 
 type GetTokenRequest struct {
@@ -3742,17 +3760,19 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x11GetAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"\x9e\x01\n" +
+	"allowStale\"\xcb\x01\n" +
 	"\x13ListAccountsRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.tessaly.v1.KeyRangeR\x05range\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1f\n" +
 	"\vallow_stale\x18\x04 \x01(\bR\n" +
-	"allowStale\"o\n" +
+	"allowStale\x12+\n" +
+	"\x11include_documents\x18\x05 \x01(\bR\x10includeDocuments\"\x9e\x01\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x95\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12-\n" +
+	"\x12includes_documents\x18\x03 \x01(\bR\x11includesDocuments\"\x95\x01\n" +
 	"\x0fGetTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +

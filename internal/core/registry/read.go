@@ -88,6 +88,7 @@ func (r *recordReader) listAccounts(query *nodepb.ListAccountsQuery) error {
 	limit := int(min(query.GetLimit(), maxQueryLimit))
 	var names []string
 	var rows []*logentry.AccountRow
+	r.response.IncludesDocuments = query.GetIncludeDocuments()
 	for _, part := range r.access.restrictRange(PermissionRead, NameRange{Start: string(query.GetStart()), End: string(query.GetEnd())}) {
 		if len(rows) == limit || r.response.GetTruncated() {
 			break
@@ -99,8 +100,17 @@ func (r *recordReader) listAccounts(query *nodepb.ListAccountsQuery) error {
 			return r.decodeRow(key, value, row) && len(rows) < limit && r.hasSpaceAfterRow(key, value)
 		})
 	}
+	var size uint64
 	for index, row := range rows {
-		r.appendAccount(names[index], row)
+		account := r.appendAccount(names[index], row)
+		if !query.GetIncludeDocuments() {
+			continue
+		}
+		account.Document, _ = r.getValue(logentry.OwnerKey(logentry.KindAccountDocument, names[index], row.GetUid()))
+		if size += uint64(account.SizeVT()); r.request.GetMaxListSize() > 0 && size >= r.request.GetMaxListSize() {
+			r.response.Truncated = true
+			break
+		}
 	}
 	return nil
 }
