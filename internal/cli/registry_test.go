@@ -358,6 +358,41 @@ func TestImportSendsNothingAfterItsFirstInvalidLine(t *testing.T) {
 	})
 }
 
+func TestRejectedImportCreatesEveryEarlierLineAndResumes(t *testing.T) {
+	const lineCount, rejectedIndex = 2 * maxConcurrentImportBatches * maxImportBatchCount, 2*maxImportBatchCount + 7
+	formatName := func(index int) string { return fmt.Sprintf("c/%05d", index) }
+	var lines strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&lines, `{"name":%q,"document":"%d"}`+"\n", formatName(index), index)
+	}
+	mock := startMockRegistry(t)
+	existing := map[int]bool{rejectedIndex: true, rejectedIndex + maxImportBatchCount: true}
+	for index := range existing {
+		mock.runCommand(t, exitSuccess, fmt.Sprintf(`{"name":%q}`, formatName(index)), "account import -")
+	}
+	_, stderr := mock.runCommand(t, exitFailure, lines.String(), "account import -")
+	require.Contains(t, stderr, fmt.Sprintf("line %d:", rejectedIndex+1))
+	var accountCount int
+	mock.runLocked(func() {
+		accountCount = len(mock.accounts)
+		for index := range rejectedIndex {
+			require.NotNil(t, mock.accounts[formatName(index)], index)
+		}
+	})
+
+	output := mock.runJSON(t, exitSuccess, lines.String(), "account import --skip-existing -")
+	require.EqualValues(t, accountCount, output["skipped_count"])
+	mock.runLocked(func() {
+		for index := range lineCount {
+			if document := string(mock.accounts[formatName(index)].Document); existing[index] {
+				require.Empty(t, document)
+			} else {
+				require.Equal(t, fmt.Sprint(index), document)
+			}
+		}
+	})
+}
+
 func TestImportErrorsNameTheLine(t *testing.T) {
 	mock := startMockRegistry(t)
 	for _, line := range []string{
