@@ -79,3 +79,26 @@ The lag is still most of the echo's p99. Switched every second on three 8-vCPU m
 | Spins | 0.2 | 1.7 | 6.4 |
 
 So the lag is probably the host waking a halted vCPU. Spinning was not kept: on 32 vCPUs it took the median from 0.38 to 0.22 ms at half the load, but left the p99, and it takes a whole core per loop from a machine that is short of them.
+
+## The lag's real causes
+
+That explanation was a wrong guess. On a quiet 32-core machine a spinning loop still had a lag p99 of 15 to 18 ms. Counters showed three causes:
+
+- **Stalls of single threads.** A loop spent 7 to 8% of its time in system calls that took over 0.5 ms, on average 1.4 ms, partly waiting for a core and partly for the host.
+  A loop that is two thirds busy then needs twice as long again to catch up. Separate callers would not stall together, so a loop now takes over a sibling's arrivals once they are 200 µs overdue,
+  and reads that sibling's answers meanwhile. Each loop still has its own Poisson process.
+- **Page faults**, 8,000 per second, because the heap grew into memory that was never touched. It is now made resident before the load starts.
+- **Garbage collections**, one every 3 s, each of which marks 10,000 TLS connections. The headroom now grows with the connections, to 2.5 GB.
+
+The lag's p99 in ms at the full load with `--path lease` (the barrier could not serve it yet), 100,000 tokens, 8 s. The host was busy in the first of the three runs.
+
+| Each row adds to the one above | Runs |
+|---|---|
+| Before | 32.8, 10.6, 8.1 |
+| A resident heap | 32.3, 9.7, 5.4 |
+| Taking over | 11.7, 4.4, 3.7 |
+| 12 loops instead of 9 | 6.7, 1.6, 2.3 |
+| No collection during the run | 1.2, 0.7, 0.5 |
+
+The generator now needs 9.3 cores instead of 8.8. These changed nothing in single runs: cores of its own (the proxy then waited for its single one), and `epoll_pwait2` as a raw system call.
+Six spinning loops could not hold the rate. With `GOGC=off` the page faults quadrupled, and the load failed.

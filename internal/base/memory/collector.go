@@ -44,6 +44,24 @@ func TuneHeap(headroomBytes int) (stop func()) {
 	}
 }
 
+// PrefaultHeap makes the next byteCount bytes that the process allocates resident, and starts a new collection cycle.
+// The first write to a page can stall a virtual machine's thread for a millisecond.
+func PrefaultHeap(byteCount int) {
+	const chunkBytes = 4 << 20
+	runtime.GC()
+	var chunks [][]byte
+	for range byteCount / chunkBytes {
+		chunk := make([]byte, chunkBytes)
+		AdviseHugePages(chunk)
+		for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
+			chunk[offset] = 1
+		}
+		chunks = append(chunks, chunk)
+	}
+	runtime.KeepAlive(chunks)
+	runtime.GC()
+}
+
 func keepHeadroom(ctx context.Context, headroomBytes int) {
 	defer debug.SetGCPercent(defaultPercent)
 	ticker := clock.NewTicker(adjustmentInterval)

@@ -9,12 +9,13 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxRatePerLoop keeps a loop's thread two thirds busy at 33 µs per check.
-	maxRatePerLoop = 20_000
+	// maxRatePerLoop keeps a loop's thread half busy at 33 µs per check, so that it can take over from a stalled one.
+	maxRatePerLoop = 15_000
 	// coresPerPeakLoop leaves cores to the other callers' loops.
 	coresPerPeakLoop = 4
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
@@ -39,34 +40,42 @@ type loopChecker struct {
 	dialers   sync.WaitGroup
 }
 
-// eventLoop belongs to its checkSender's goroutine. Other goroutines only send to dialed.
+// eventLoop belongs to its checkSender's goroutine. Other goroutines send to dialed, and other loops may read its answers.
 type eventLoop struct {
 	checker *loopChecker
 	events  *eventSet
 	// connections is indexed like the pool's, and nil where a dial is in progress or another loop is responsible.
-	connections []*loopConnection
+	connections []atomic.Pointer[loopConnection]
 	dialed      chan *loopConnection
-	// idle may contain closed connections, which takeIdleConnection skips.
+
+	// mutex guards idle and lastFailure. It is acquired after a connection's, and never held during a system call.
+	mutex sync.Mutex
+	// idle may contain closed connections, which lockIdleConnection skips.
 	idle []*loopConnection
+	// lastFailure explains why connections are missing.
+	lastFailure error
+
 	// waiting holds the checks that found no idle connection.
 	waiting []*Check
 	// spareReader, unless nil, is not in the middle of an answer.
 	spareReader *answerReader
 
 	buffer                    []byte
+	eventBuffer               eventBuffer
 	batch                     [1]*Check
 	sendCount                 int
 	replacementInterval       time.Duration
 	nextScan, nextReplacement time.Time
-	// lastFailure explains why connections are missing.
-	lastFailure error
 }
 
 // loopConnection is one socket. Its replacement is a new value with the same index.
 type loopConnection struct {
-	index   int
-	socket  *loopSocket
-	session Session
+	index int
+	// mutex guards the remaining fields, and the use of the socket.
+	mutex    sync.Mutex
+	isClosed bool
+	socket   *loopSocket
+	session  Session
 	// check is nil if none is in flight.
 	check        *Check
 	requestCount uint64
@@ -92,7 +101,8 @@ func openLoopChecker(ctx context.Context, options PoolOptions) (*loopChecker, er
 			return nil, errors.Join(err, c.Close())
 		}
 		c.loops = append(c.loops, &eventLoop{
-			checker: c, events: events, connections: make([]*loopConnection, options.ConnectionCount), dialed: make(chan *loopConnection, options.ConnectionCount),
+			checker: c, events: events, connections: make([]atomic.Pointer[loopConnection], options.ConnectionCount),
+			dialed:              make(chan *loopConnection, options.ConnectionCount),
 			replacementInterval: options.ReplacementPeriod * time.Duration(loopCount) / time.Duration(options.ConnectionCount),
 		})
 	}
@@ -116,13 +126,10 @@ func (c *loopChecker) Close() (err error) {
 	c.dialers.Wait()
 	for _, loop := range c.loops {
 		loop.adoptDialed()
-		for _, connection := range loop.connections {
-			if connection != nil {
-				_ = connection.socket.Close() // The server may have closed it first.
-			}
-		}
+		loop.closeConnectionsIf(net.ErrClosed, func(*loopConnection) bool { return true })
 		err = errors.Join(err, loop.events.close())
 	}
+	c.dialers.Wait()
 	return err
 }
 
@@ -159,38 +166,87 @@ func (l *eventLoop) redial(index int) {
 func (l *eventLoop) adoptDialed() {
 	for len(l.dialed) > 0 {
 		connection := <-l.dialed
-		l.connections[connection.index], l.idle = connection, append(l.idle, connection)
+		connection.mutex.Lock()
+		l.connections[connection.index].Store(connection)
+		l.addIdleConnection(connection)
 		if err := l.events.add(connection.socket.transport.descriptor, connection.index); err != nil {
 			l.closeConnection(connection, err)
 		}
+		connection.mutex.Unlock()
 	}
 }
 
-// closeConnection fails the connection's check with cause, and starts its replacement.
+// closeConnection requires the connection's mutex. It fails the connection's check with cause, and starts its replacement.
 func (l *eventLoop) closeConnection(connection *loopConnection, cause error) {
 	if connection.reader != nil {
 		connection.reader.stop()
 	}
 	_ = connection.socket.Close() // The cause is what matters.
-	l.connections[connection.index] = nil
+	connection.isClosed = true
+	l.connections[connection.index].Store(nil)
 	if connection.check != nil {
 		connection.check.Complete(Answer{Err: cause})
 	}
 	if !errors.Is(cause, net.ErrClosed) {
+		l.mutex.Lock()
 		l.lastFailure = cause
+		l.mutex.Unlock()
 	}
 	l.checker.dialers.Go(func() { l.redial(connection.index) })
 }
 
-// takeIdleConnection returns the connection that has been idle longest, or nil.
-func (l *eventLoop) takeIdleConnection() *loopConnection {
-	for len(l.idle) > 0 {
-		connection := l.idle[0]
-		if l.idle = l.idle[1:]; l.connections[connection.index] == connection {
-			return connection
+// closeConnectionsIf skips a connection from which another loop is reading.
+func (l *eventLoop) closeConnectionsIf(cause error, isSelected func(*loopConnection) bool) {
+	for index := range l.connections {
+		if connection := l.tryLockConnection(index); connection != nil {
+			if isSelected(connection) {
+				l.closeConnection(connection, cause)
+			}
+			connection.mutex.Unlock()
 		}
 	}
-	return nil
+}
+
+// tryLockConnection returns nil if the connection is closed or in use.
+func (l *eventLoop) tryLockConnection(index int) *loopConnection {
+	connection := l.connections[index].Load()
+	if connection == nil || !connection.mutex.TryLock() {
+		return nil
+	} else if connection.isClosed {
+		connection.mutex.Unlock()
+		return nil
+	}
+	return connection
+}
+
+func (l *eventLoop) addIdleConnection(connection *loopConnection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.idle = append(l.idle, connection)
+}
+
+// lockIdleConnection removes and returns the connection that has been idle longest, or nil.
+func (l *eventLoop) lockIdleConnection() *loopConnection {
+	for {
+		l.mutex.Lock()
+		if len(l.idle) == 0 {
+			l.mutex.Unlock()
+			return nil
+		}
+		connection := l.idle[0]
+		l.idle = l.idle[1:]
+		l.mutex.Unlock()
+		if connection.mutex.Lock(); !connection.isClosed {
+			return connection
+		}
+		connection.mutex.Unlock()
+	}
+}
+
+func (l *eventLoop) getLastFailure() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastFailure
 }
 
 // StartCheck implements Checker.
@@ -207,10 +263,11 @@ func (l *eventLoop) StartCheck(check *Check) {
 
 // trySend returns false if no connection is idle.
 func (l *eventLoop) trySend(check *Check) bool {
-	connection := l.takeIdleConnection()
+	connection := l.lockIdleConnection()
 	if connection == nil {
 		return false
 	}
+	defer connection.mutex.Unlock()
 	connection.check, l.batch[0] = check, check
 	connection.requestCount++
 	var err error
@@ -227,29 +284,23 @@ func (l *eventLoop) trySend(check *Check) bool {
 // poll reads the answers that have arrived. If there are none, it waits for one for up to timeout.
 func (l *eventLoop) poll(timeout time.Duration) {
 	l.sendCount = 0
-	for _, index := range l.events.wait(timeout) {
-		if connection := l.connections[index]; connection != nil {
-			l.readAnswer(connection)
-		}
-	}
+	l.readAnswers(l, timeout)
 	now := time.Now()
 	l.adoptDialed()
 	l.sendWaiting(now)
 	l.replaceConnection(now)
 	if now.After(l.nextScan) {
 		l.nextScan = now.Add(timeoutScanInterval)
-		for _, connection := range l.connections {
-			if connection != nil && connection.check != nil && connection.check.Deadline().Before(now) {
-				l.closeConnection(connection, errNoAnswer)
-			}
-		}
+		l.closeConnectionsIf(errNoAnswer, func(connection *loopConnection) bool {
+			return connection.check != nil && connection.check.Deadline().Before(now)
+		})
 	}
 }
 
 func (l *eventLoop) sendWaiting(now time.Time) {
 	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
 		if check := l.waiting[0]; check.hasWaitedTooLong(now) {
-			check.Complete(Answer{Err: errors.Join(errNoIdleConnection, l.lastFailure)})
+			check.Complete(Answer{Err: errors.Join(errNoIdleConnection, l.getLastFailure())})
 		} else if !l.trySend(check) {
 			return
 		}
@@ -263,14 +314,25 @@ func (l *eventLoop) replaceConnection(now time.Time) {
 	case l.nextReplacement.IsZero():
 		l.nextReplacement = now.Add(rand.N(l.replacementInterval))
 	case now.After(l.nextReplacement):
-		if connection := l.takeIdleConnection(); connection != nil {
+		if connection := l.lockIdleConnection(); connection != nil {
 			l.closeConnection(connection, net.ErrClosed)
+			connection.mutex.Unlock()
 			l.nextReplacement = l.nextReplacement.Add(l.replacementInterval)
 		}
 	}
 }
 
-func (l *eventLoop) readAnswer(connection *loopConnection) {
+// readAnswers reads from the connections of owner, which may be another loop.
+func (l *eventLoop) readAnswers(owner *eventLoop, timeout time.Duration) {
+	for _, index := range owner.events.wait(&l.eventBuffer, timeout) {
+		if connection := owner.tryLockConnection(index); connection != nil {
+			l.readAnswer(owner, connection)
+			connection.mutex.Unlock()
+		}
+	}
+}
+
+func (l *eventLoop) readAnswer(owner *eventLoop, connection *loopConnection) {
 	reader := connection.reader
 	if reader == nil {
 		if reader, l.spareReader = l.spareReader, nil; reader == nil {
@@ -287,22 +349,19 @@ func (l *eventLoop) readAnswer(connection *loopConnection) {
 	l.spareReader = reader
 	switch check := connection.check; {
 	case reader.err != nil:
-		l.closeConnection(connection, reader.err)
+		owner.closeConnection(connection, reader.err)
 	case check == nil || reader.requestIndex != connection.requestCount-1:
-		l.closeConnection(connection, fmt.Errorf("request_index=%d has an answer but is not pending", reader.requestIndex))
+		owner.closeConnection(connection, fmt.Errorf("request_index=%d has an answer but is not pending", reader.requestIndex))
 	default:
-		connection.check, l.idle = nil, append(l.idle, connection)
+		connection.check = nil
+		owner.addIdleConnection(connection)
 		check.Complete(reader.answer)
 	}
 }
 
 // stopReaders ends the coroutines. No check may be in flight.
 func (l *eventLoop) stopReaders() {
-	for _, connection := range l.connections {
-		if connection != nil && connection.reader != nil {
-			l.closeConnection(connection, net.ErrClosed)
-		}
-	}
+	l.closeConnectionsIf(net.ErrClosed, func(connection *loopConnection) bool { return connection.reader != nil })
 	if l.spareReader != nil {
 		l.spareReader.stop()
 	}

@@ -87,3 +87,27 @@ func TestLoopThatIsBehindItsScheduleSendsNoCheckThatWaitedTooLong(t *testing.T) 
 	require.EqualValues(t, 1, sender.recorder.series.Sum().FailedCheckCount)
 	require.EqualValues(t, 1, service.unaryCount.Load(), "only the handshake's check")
 }
+
+// The second loop sends one check and then never runs again.
+func TestLoopTakesOverTheArrivalsAndAnswersOfAStalledLoop(t *testing.T) {
+	mock, model := preloadMock(t, DatasetVaried, 100, 1_000)
+	_, options := serveMock(t, mock, 4)
+	options.AdminToken, options.CheckRate = "admin", 2*maxRatePerLoop
+	checker, err := OpenFleetChecker(t.Context(), options)
+	require.NoError(t, err)
+	defer checker.Close()
+	load := &Load{
+		model: model, workload: Workload{CheckRate: 200}, callers: []Caller{{Checker: checker}},
+		popularity: newPopularity(1_000, 1), origin: time.Now(),
+	}
+	senders := newCheckSenders(load)
+	running, stalled := senders[0], senders[1]
+	stalled.loop.adoptDialed()
+	stalled.sendScheduled(0, 0)
+	load.sendersDone.Go(running.run)
+	defer load.sendersDone.Wait()
+	defer func() { load.checkStop.set(load.getElapsed()) }()
+	require.Eventually(t, func() bool {
+		return len(stalled.idleChecks) == 1 && stalled.schedule.getNext() > 200*time.Millisecond
+	}, time.Minute, time.Millisecond)
+}

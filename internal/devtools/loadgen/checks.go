@@ -25,6 +25,8 @@ const (
 	maxInFlightChecks = 2 * maxRatePerSender
 	// coresPerPeakSender leaves cores for the goroutines that send and complete a sender's checks.
 	coresPerPeakSender = 2
+	// takeoverLag is the lag from which an event loop counts as stalled. It exceeds the time for a batch of answers.
+	takeoverLag = 200 * time.Microsecond
 )
 
 var errTooManyChecks = fmt.Errorf("not sent: in_flight_count=%d", maxInFlightChecks)
@@ -67,8 +69,11 @@ type checkSender struct {
 	indexInCaller int
 	checker       Checker
 	// loop is nil unless checker is an event loop, which the sender must then poll instead of sleeping or blocking.
-	loop     *eventLoop
-	rate     float64
+	loop *eventLoop
+	// siblings are the senders of all event loops of the caller, this one included.
+	siblings []*checkSender
+	// schedule is nil in a closed loop.
+	schedule *schedule
 	random   *rand.Rand
 	recorder recorder
 
@@ -94,19 +99,25 @@ func newCheckSenders(load *Load) []*checkSender {
 		if workload.CheckRate == Peak {
 			inFlightLimit = divideRoundingUp(workload.Concurrency, shareCount)
 		}
-		senders = append(senders, &checkSender{
-			load: load, callerIndex: callerIndex, checker: checker, rate: float64(workload.CheckRate) / float64(shareCount),
+		sender := &checkSender{
+			load: load, callerIndex: callerIndex, checker: checker,
 			random: load.newRandom(1 + len(senders)), idleChecks: make(chan *Check, inFlightLimit),
-		})
-		return senders[len(senders)-1]
+		}
+		if workload.CheckRate != Peak {
+			sender.schedule = newSchedule(float64(workload.CheckRate)/float64(shareCount), load.newRandom(-1-len(senders)), &load.checkStop)
+		}
+		senders = append(senders, sender)
+		return sender
 	}
 	for index := range senderCount {
 		checker := load.callers[index%callerCount].Checker
 		if pool, hasLoops := checker.(*loopChecker); !hasLoops {
 			addSender(index%callerCount, senderCount, checker).indexInCaller = index / callerCount
 		} else if index < callerCount {
-			for _, loop := range pool.loops {
-				addSender(index, callerCount*len(pool.loops), loop).loop = loop
+			siblings := make([]*checkSender, len(pool.loops))
+			for loopIndex, loop := range pool.loops {
+				sender := addSender(index, callerCount*len(pool.loops), loop)
+				sender.loop, sender.siblings, siblings[loopIndex] = loop, siblings, sender
 			}
 		}
 	}
@@ -121,7 +132,7 @@ func (s *checkSender) run() {
 	load.waitForStart()
 	sleep := sleepPrecisely
 	if s.loop != nil {
-		sleep = s.loop.poll
+		sleep = s.assistOrPoll
 		s.loop.adoptDialed()
 		defer s.loop.stopReaders()
 	} else if load.workload.CheckRate != Peak {
@@ -131,11 +142,25 @@ func (s *checkSender) run() {
 	if load.workload.CheckRate == Peak {
 		s.runClosedLoop()
 	} else {
-		runSchedule(load.origin, s.rate, s.random, &load.checkStop, sleep, s.sendScheduled)
+		s.schedule.run(load.origin, sleep, s.sendScheduled)
 	}
 	for range s.allocatedCount {
 		s.waitForIdleCheck()
 	}
+}
+
+// assistOrPoll spends the time until the next arrival. If another loop's thread has stalled, for example because its core
+// runs something else, this one sends an overdue check of that loop and reads its answers. Separate callers would not stall together.
+func (s *checkSender) assistOrPoll(timeout time.Duration) {
+	for _, sibling := range s.siblings {
+		now := s.load.getElapsed()
+		if scheduled, isTaken := sibling.schedule.takeArrival(now - takeoverLag); isTaken {
+			s.sendScheduled(scheduled, now)
+			s.loop.readAnswers(sibling.loop, 0)
+			timeout = 0
+		}
+	}
+	s.loop.poll(timeout)
 }
 
 func (s *checkSender) waitForIdleCheck() *Check {

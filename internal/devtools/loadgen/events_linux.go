@@ -13,10 +13,12 @@ import (
 const maxEventCount = 8
 
 // eventSet reports readable sockets. It is level-triggered, and forgets a socket when that is closed.
-type eventSet struct {
-	descriptor int
-	events     [maxEventCount]unix.EpollEvent
-	indexes    [maxEventCount]int
+type eventSet struct{ descriptor int }
+
+// eventBuffer holds the result of one wait.
+type eventBuffer struct {
+	events  [maxEventCount]unix.EpollEvent
+	indexes [maxEventCount]int
 }
 
 // newEventSet returns errors.ErrUnsupported before Linux 5.11, whose epoll has a timeout in milliseconds only.
@@ -26,7 +28,7 @@ func newEventSet() (*eventSet, error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	s := &eventSet{descriptor: descriptor}
-	if _, errno := s.invokeWait(0); errno != 0 && errno != unix.EINTR {
+	if _, errno := s.invokeWait(new(eventBuffer), 0); errno != 0 && errno != unix.EINTR {
 		return nil, errors.Join(errors.ErrUnsupported, os.NewSyscallError("epoll_pwait2", errno), s.close())
 	}
 	return s, nil
@@ -36,22 +38,23 @@ func (s *eventSet) add(descriptor, index int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(index)}))
 }
 
-// wait returns the indexes of readable sockets. A signal may end it early.
-func (s *eventSet) wait(timeout time.Duration) []int {
-	count, errno := s.invokeWait(timeout)
+// wait returns the indexes of readable sockets. A signal may end it early. Any goroutine may call it.
+func (s *eventSet) wait(buffer *eventBuffer, timeout time.Duration) []int {
+	count, errno := s.invokeWait(buffer, timeout)
 	if errno != 0 {
 		return nil
 	}
-	for offset, event := range s.events[:count] {
-		s.indexes[offset] = int(event.Fd)
+	for offset, event := range buffer.events[:count] {
+		buffer.indexes[offset] = int(event.Fd)
 	}
-	return s.indexes[:count]
+	return buffer.indexes[:count]
 }
 
-func (s *eventSet) invokeWait(timeout time.Duration) (int, unix.Errno) {
+func (s *eventSet) invokeWait(buffer *eventBuffer, timeout time.Duration) (int, unix.Errno) {
 	// The call takes 64-bit fields on every architecture.
 	interval := [2]int64{int64(timeout / time.Second), int64(timeout % time.Second)}
-	count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.events)), maxEventCount, uintptr(unsafe.Pointer(&interval)), 0, 0)
+	count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2,
+		uintptr(s.descriptor), uintptr(unsafe.Pointer(&buffer.events)), maxEventCount, uintptr(unsafe.Pointer(&interval)), 0, 0)
 	return int(count), errno
 }
 

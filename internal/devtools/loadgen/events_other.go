@@ -10,7 +10,9 @@ import (
 // eventSet exists only on Linux.
 type eventSet struct{}
 
-func newEventSet() (*eventSet, error)      { return nil, errors.ErrUnsupported }
-func (*eventSet) add(_, _ int) error       { return errors.ErrUnsupported }
-func (*eventSet) wait(time.Duration) []int { return nil }
-func (*eventSet) close() error             { return nil }
+type eventBuffer struct{}
+
+func newEventSet() (*eventSet, error)                    { return nil, errors.ErrUnsupported }
+func (*eventSet) add(_, _ int) error                     { return errors.ErrUnsupported }
+func (*eventSet) wait(*eventBuffer, time.Duration) []int { return nil }
+func (*eventSet) close() error                           { return nil }

@@ -163,7 +163,7 @@ func TestScheduleOmitsNoArrivalBeforeItsStop(t *testing.T) {
 	arrivalCounts := make(chan int)
 	go func() {
 		count := 0
-		runSchedule(time.Now().Add(-time.Minute), 1_000, rand.New(rand.NewPCG(1, 2)), &stop, sleepPrecisely, func(_, _ time.Duration) { count++ })
+		newSchedule(1_000, rand.New(rand.NewPCG(1, 2)), &stop).run(time.Now().Add(-time.Minute), sleepPrecisely, func(_, _ time.Duration) { count++ })
 		arrivalCounts <- count
 	}()
 	require.InEpsilon(t, 10_000, <-arrivalCounts, 0.05)

@@ -2,7 +2,9 @@ package loadgen
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,18 +27,51 @@ func (s *stopTime) isBefore(offset time.Duration) bool {
 	return stop != nil && *stop < offset
 }
 
-// runSchedule calls send for every arrival of a Poisson process up to stop, with offsets from origin.
-// After a delay it passes the overdue arrivals at once, also if stop has been set meanwhile, so that a
-// slow generator cannot omit requests. sleep may return early.
-func runSchedule(origin time.Time, ratePerSecond float64, random *rand.Rand, stop *stopTime, sleep func(time.Duration), send func(scheduled, now time.Duration)) {
-	meanGap := float64(time.Second) / ratePerSecond
-	for next := random.ExpFloat64() * meanGap; !stop.isBefore(time.Duration(next)); {
-		scheduled, now := time.Duration(next), time.Since(origin)
-		if now < scheduled {
-			sleep(min(scheduled-now, maxSleep))
-			continue
+// schedule is a Poisson process of arrivals, as offsets from the start of the load. Any goroutine may take one.
+type schedule struct {
+	meanGap float64
+	stop    *stopTime
+	// next is the first arrival that has not been taken. It changes under mutex.
+	next atomic.Int64
+
+	mutex  sync.Mutex
+	random *rand.Rand
+}
+
+func newSchedule(ratePerSecond float64, random *rand.Rand, stop *stopTime) *schedule {
+	s := &schedule{meanGap: float64(time.Second) / ratePerSecond, stop: stop, random: random}
+	s.advance()
+	return s
+}
+
+func (s *schedule) advance() { s.next.Add(int64(math.Round(s.random.ExpFloat64() * s.meanGap))) }
+
+func (s *schedule) getNext() time.Duration { return time.Duration(s.next.Load()) }
+
+// takeArrival returns the next arrival, unless that is after limit or after the stop time.
+func (s *schedule) takeArrival(limit time.Duration) (scheduled time.Duration, isTaken bool) {
+	if s.getNext() > limit {
+		return 0, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if scheduled = s.getNext(); scheduled > limit || s.stop.isBefore(scheduled) {
+		return 0, false
+	}
+	s.advance()
+	return scheduled, true
+}
+
+// run calls send for every arrival up to the stop time that no other goroutine takes. After a delay it passes the overdue
+// arrivals at once, also if the stop time has been set meanwhile, so that a slow generator cannot omit requests.
+// sleep may return early.
+func (s *schedule) run(origin time.Time, sleep func(time.Duration), send func(scheduled, now time.Duration)) {
+	for !s.stop.isBefore(s.getNext()) {
+		now := time.Since(origin)
+		if scheduled, isTaken := s.takeArrival(now); isTaken {
+			send(scheduled, now)
+		} else {
+			sleep(min(max(s.getNext()-now, 0), maxSleep))
 		}
-		send(scheduled, now)
-		next += random.ExpFloat64() * meanGap
 	}
 }

@@ -61,7 +61,7 @@ func (s *writeSender) run() {
 		}
 	default:
 		dedicateThread()
-		runSchedule(load.origin, float64(rate), s.planner.random, &load.writeStop, sleepPrecisely, func(scheduled, now time.Duration) {
+		newSchedule(float64(rate), s.planner.random, &load.writeStop).run(load.origin, sleepPrecisely, func(scheduled, now time.Duration) {
 			s.sendScheduled(ctx, scheduled, now)
 		})
 	}

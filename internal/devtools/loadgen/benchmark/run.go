@@ -22,7 +22,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	defer memory.TuneHeap(generatorHeadroomBytes)()
+	defer memory.TuneHeap(max(options.estimateHeadroomBytes(), minHeadroomBytes))()
 	target, closeTarget, err := openSelectedTarget(ctx, &options)
 	if err != nil {
 		return nil, err
@@ -151,6 +151,8 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 	}
 	defer func() { err = errors.Join(err, restoreAffinity()) }()
 
+	// The connections are open, so the heap grows from here on only by garbage.
+	memory.PrefaultHeap(options.estimateHeadroomBytes())
 	m.callers = callers
 	defer func() {
 		if report != nil {

@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"syscall"
@@ -10,8 +11,24 @@ import (
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
-// generatorHeadroomBytes makes the generator's garbage collections rare, because each adds to the measured latencies.
-const generatorHeadroomBytes = 512 << 20
+const (
+	// minHeadroomBytes makes the generator's garbage collections rare, because each adds to the measured latencies.
+	minHeadroomBytes = 512 << 20
+	// headroomBytesPerCheckRate holds about 20 s of the garbage of a check, and of its share of the writes.
+	headroomBytesPerCheckRate = 16 << 10
+	// headroomBytesPerConnection lets collections be further apart when they have more connections to mark.
+	headroomBytesPerConnection = 256 << 10
+)
+
+// estimateHeadroomBytes returns the heap growth between collections that keeps them out of the load's p99.
+func (o *Options) estimateHeadroomBytes() int {
+	connectionCount := o.Callers.ConnectionCount
+	if o.Callers.Protocol == ProtocolFleet {
+		connectionCount = cmp.Or(connectionCount, fleetConnectionCount)
+	}
+	maxBytes := max(minHeadroomBytes, o.computeShare(connectionCount)*headroomBytesPerConnection)
+	return min(max(o.computeShare(o.Workload.CheckRate), 0)*headroomBytesPerCheckRate, maxBytes)
+}
 
 // cpuReading is the CPU time that each process has used since it started. Servers are keyed by name.
 type cpuReading struct {
