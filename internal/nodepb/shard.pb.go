@@ -169,8 +169,11 @@ type WriteRequest struct {
 	// A term whose leader was elected before the gateway's check of the credential. The leader of any other term may lack a fence,
 	// so there a call with an authorization_deadline fails with UNAVAILABLE. Zero sets no limit.
 	AuthorizationTerm uint64 `protobuf:"varint,50,opt,name=authorization_term,json=authorizationTerm,proto3" json:"authorization_term,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// principal is from a proof that precedes the write's arrival, and the request has one operation. If its evaluation fails or
+	// rejects the operation, the call has no effect and fails with UNAUTHENTICATED.
+	IsProvisional bool `protobuf:"varint,51,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -322,6 +325,13 @@ func (x *WriteRequest) GetAuthorizationTerm() uint64 {
 	return 0
 }
 
+func (x *WriteRequest) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 // IndexUsage is the memory that one shard's rows took in a gateway's index.
 type IndexUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -466,9 +476,11 @@ func (x *WriteCalls) GetCalls() []*WriteCall {
 }
 
 type WriteCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	Request       *WriteRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	CallId  uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Request *WriteRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The store in the gateway's process, or zero. The leader may then send a reply with an offer before the ordinary one.
+	WitnessId     uint64 `protobuf:"varint,3,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +529,100 @@ func (x *WriteCall) GetRequest() *WriteRequest {
 	return nil
 }
 
+func (x *WriteCall) GetWitnessId() uint64 {
+	if x != nil {
+		return x.WitnessId
+	}
+	return 0
+}
+
+// CommitOffer states that a leader has made its own entry durable, and is a quorum with the witness. The entry is committed once the
+// witness has acknowledged index in term, unless one of the two knows a later incarnation of the other.
+type CommitOffer struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Group             uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term              uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index             uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	LeaderId          uint64                 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	LeaderIncarnation uint64                 `protobuf:"varint,5,opt,name=leader_incarnation,json=leaderIncarnation,proto3" json:"leader_incarnation,omitempty"`
+	// The highest one that the leader knew when the entry was durable.
+	WitnessIncarnation uint64 `protobuf:"varint,6,opt,name=witness_incarnation,json=witnessIncarnation,proto3" json:"witness_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CommitOffer) Reset() {
+	*x = CommitOffer{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitOffer) ProtoMessage() {}
+
+func (x *CommitOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitOffer.ProtoReflect.Descriptor instead.
+func (*CommitOffer) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommitOffer) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CommitOffer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitOffer) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommitOffer) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *CommitOffer) GetLeaderIncarnation() uint64 {
+	if x != nil {
+		return x.LeaderIncarnation
+	}
+	return 0
+}
+
+func (x *CommitOffer) GetWitnessIncarnation() uint64 {
+	if x != nil {
+		return x.WitnessIncarnation
+	}
+	return 0
+}
+
 type WriteReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*WriteReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -526,7 +632,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +644,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +657,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -568,13 +674,15 @@ type WriteReply struct {
 	// The gRPC status with which Write would have failed. Zero is OK.
 	StatusCode    uint32 `protobuf:"varint,3,opt,name=status_code,json=statusCode,proto3" json:"status_code,omitempty"`
 	StatusMessage string `protobuf:"bytes,4,opt,name=status_message,json=statusMessage,proto3" json:"status_message,omitempty"`
+	// If set, the reply counts only once the offer's entry is committed.
+	Offer         *CommitOffer `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +694,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +707,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -628,6 +736,13 @@ func (x *WriteReply) GetStatusMessage() string {
 		return x.StatusMessage
 	}
 	return ""
+}
+
+func (x *WriteReply) GetOffer() *CommitOffer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -659,7 +774,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +786,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +799,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetShard() uint32 {
@@ -828,7 +943,7 @@ type ListAccountsQuery struct {
 
 func (x *ListAccountsQuery) Reset() {
 	*x = ListAccountsQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +955,7 @@ func (x *ListAccountsQuery) String() string {
 func (*ListAccountsQuery) ProtoMessage() {}
 
 func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +968,7 @@ func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsQuery.ProtoReflect.Descriptor instead.
 func (*ListAccountsQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAccountsQuery) GetStart() []byte {
@@ -896,7 +1011,7 @@ type ListTokensQuery struct {
 
 func (x *ListTokensQuery) Reset() {
 	*x = ListTokensQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1023,7 @@ func (x *ListTokensQuery) String() string {
 func (*ListTokensQuery) ProtoMessage() {}
 
 func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1036,7 @@ func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensQuery.ProtoReflect.Descriptor instead.
 func (*ListTokensQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTokensQuery) GetAccount() string {
@@ -965,7 +1080,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1092,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1105,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetSequence() uint64 {
@@ -1052,7 +1167,7 @@ type FindRequestIDRequest struct {
 
 func (x *FindRequestIDRequest) Reset() {
 	*x = FindRequestIDRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1179,7 @@ func (x *FindRequestIDRequest) String() string {
 func (*FindRequestIDRequest) ProtoMessage() {}
 
 func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1192,7 @@ func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestIDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindRequestIDRequest) GetShards() []uint32 {
@@ -1106,7 +1221,7 @@ type RequestLookup struct {
 
 func (x *RequestLookup) Reset() {
 	*x = RequestLookup{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1233,7 @@ func (x *RequestLookup) String() string {
 func (*RequestLookup) ProtoMessage() {}
 
 func (x *RequestLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1246,7 @@ func (x *RequestLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
 func (*RequestLookup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestLookup) GetPrincipalName() string {
@@ -1169,7 +1284,7 @@ type FindRequestIDResponse struct {
 
 func (x *FindRequestIDResponse) Reset() {
 	*x = FindRequestIDResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1296,7 @@ func (x *FindRequestIDResponse) String() string {
 func (*FindRequestIDResponse) ProtoMessage() {}
 
 func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1309,7 @@ func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestIDResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindRequestIDResponse) GetReused() []bool {
@@ -1238,7 +1353,7 @@ type CompleteRevocationRequest struct {
 
 func (x *CompleteRevocationRequest) Reset() {
 	*x = CompleteRevocationRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1365,7 @@ func (x *CompleteRevocationRequest) String() string {
 func (*CompleteRevocationRequest) ProtoMessage() {}
 
 func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1378,7 @@ func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompleteRevocationRequest) GetShard() uint32 {
@@ -1323,7 +1438,7 @@ type CompleteRevocationResponse struct {
 
 func (x *CompleteRevocationResponse) Reset() {
 	*x = CompleteRevocationResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1450,7 @@ func (x *CompleteRevocationResponse) String() string {
 func (*CompleteRevocationResponse) ProtoMessage() {}
 
 func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1463,7 @@ func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationResponse.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 type ChargeRevocationsRequest struct {
@@ -1364,7 +1479,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1491,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1504,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -1430,7 +1545,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1557,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1570,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -1482,7 +1597,7 @@ type ReportDebtsRequest struct {
 
 func (x *ReportDebtsRequest) Reset() {
 	*x = ReportDebtsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1609,7 @@ func (x *ReportDebtsRequest) String() string {
 func (*ReportDebtsRequest) ProtoMessage() {}
 
 func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1622,7 @@ func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
 func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
@@ -1555,7 +1670,7 @@ type ChargeCounters struct {
 
 func (x *ChargeCounters) Reset() {
 	*x = ChargeCounters{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1682,7 @@ func (x *ChargeCounters) String() string {
 func (*ChargeCounters) ProtoMessage() {}
 
 func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1695,7 @@ func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeCounters.ProtoReflect.Descriptor instead.
 func (*ChargeCounters) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChargeCounters) GetSeconds() map[uint64]float64 {
@@ -1598,7 +1713,7 @@ type ReportDebtsResponse struct {
 
 func (x *ReportDebtsResponse) Reset() {
 	*x = ReportDebtsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1725,7 @@ func (x *ReportDebtsResponse) String() string {
 func (*ReportDebtsResponse) ProtoMessage() {}
 
 func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1738,7 @@ func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
 func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 type ReportIndexUsageRequest struct {
@@ -1639,7 +1754,7 @@ type ReportIndexUsageRequest struct {
 
 func (x *ReportIndexUsageRequest) Reset() {
 	*x = ReportIndexUsageRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1766,7 @@ func (x *ReportIndexUsageRequest) String() string {
 func (*ReportIndexUsageRequest) ProtoMessage() {}
 
 func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1779,7 @@ func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
@@ -1698,7 +1813,7 @@ type ReportIndexUsageResponse struct {
 
 func (x *ReportIndexUsageResponse) Reset() {
 	*x = ReportIndexUsageResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1825,7 @@ func (x *ReportIndexUsageResponse) String() string {
 func (*ReportIndexUsageResponse) ProtoMessage() {}
 
 func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1838,7 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
@@ -1744,7 +1859,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1871,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1884,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -1803,7 +1918,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1930,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1943,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -1892,7 +2007,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2019,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2032,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -2006,7 +2121,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2133,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2146,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -2095,7 +2210,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2222,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2235,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -2154,7 +2269,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2281,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2294,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -2231,7 +2346,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2358,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2371,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -2347,7 +2462,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2474,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2487,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -2421,7 +2536,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2548,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2561,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2484,7 +2599,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2611,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2624,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2558,7 +2673,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2685,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2698,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2620,7 +2735,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2747,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2760,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2710,7 +2825,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2837,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2850,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -2786,7 +2901,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2913,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2926,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -2894,7 +3009,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3021,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3034,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -2939,7 +3054,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3066,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3079,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -2997,7 +3112,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3124,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3137,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -3081,7 +3196,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
 	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\x12#\n" +
-	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\x86\x06\n" +
+	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\xad\x06\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -3103,7 +3218,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rattempt_nonce\x18# \x01(\x06R\fattemptNonce\x12\"\n" +
 	"\rhas_chosen_id\x18( \x01(\bR\vhasChosenId\x12*\n" +
 	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\x12-\n" +
-	"\x12authorization_term\x182 \x01(\x04R\x11authorizationTerm\"G\n" +
+	"\x12authorization_term\x182 \x01(\x04R\x11authorizationTerm\x12%\n" +
+	"\x0eis_provisional\x183 \x01(\bR\risProvisional\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -3113,19 +3229,29 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\">\n" +
 	"\n" +
 	"WriteCalls\x120\n" +
-	"\x05calls\x18\x01 \x03(\v2\x1a.tessaly.node.v1.WriteCallR\x05calls\"]\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1a.tessaly.node.v1.WriteCallR\x05calls\"|\n" +
 	"\tWriteCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WriteRequestR\arequest\"E\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WriteRequestR\arequest\x12\x1d\n" +
+	"\n" +
+	"witness_id\x18\x03 \x01(\x04R\twitnessId\"\xca\x01\n" +
+	"\vCommitOffer\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x12-\n" +
+	"\x12leader_incarnation\x18\x05 \x01(\x04R\x11leaderIncarnation\x12/\n" +
+	"\x13witness_incarnation\x18\x06 \x01(\x04R\x12witnessIncarnation\"E\n" +
 	"\fWriteReplies\x125\n" +
-	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.WriteReplyR\areplies\"\xa0\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x1b.tessaly.node.v1.WriteReplyR\areplies\"\xd4\x01\n" +
 	"\n" +
 	"WriteReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\aresults\x18\x02 \x03(\v2\x17.tessaly.v1.WriteResultR\aresults\x12\x1f\n" +
 	"\vstatus_code\x18\x03 \x01(\rR\n" +
 	"statusCode\x12%\n" +
-	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\"\x82\x04\n" +
+	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\x122\n" +
+	"\x05offer\x18\x05 \x01(\v2\x1c.tessaly.node.v1.CommitOfferR\x05offer\"\x82\x04\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12)\n" +
@@ -3367,7 +3493,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
@@ -3375,131 +3501,133 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*WriteResponse)(nil),               // 3: tessaly.node.v1.WriteResponse
 	(*WriteCalls)(nil),                  // 4: tessaly.node.v1.WriteCalls
 	(*WriteCall)(nil),                   // 5: tessaly.node.v1.WriteCall
-	(*WriteReplies)(nil),                // 6: tessaly.node.v1.WriteReplies
-	(*WriteReply)(nil),                  // 7: tessaly.node.v1.WriteReply
-	(*ReadRequest)(nil),                 // 8: tessaly.node.v1.ReadRequest
-	(*ListAccountsQuery)(nil),           // 9: tessaly.node.v1.ListAccountsQuery
-	(*ListTokensQuery)(nil),             // 10: tessaly.node.v1.ListTokensQuery
-	(*ReadResponse)(nil),                // 11: tessaly.node.v1.ReadResponse
-	(*FindRequestIDRequest)(nil),        // 12: tessaly.node.v1.FindRequestIDRequest
-	(*RequestLookup)(nil),               // 13: tessaly.node.v1.RequestLookup
-	(*FindRequestIDResponse)(nil),       // 14: tessaly.node.v1.FindRequestIDResponse
-	(*CompleteRevocationRequest)(nil),   // 15: tessaly.node.v1.CompleteRevocationRequest
-	(*CompleteRevocationResponse)(nil),  // 16: tessaly.node.v1.CompleteRevocationResponse
-	(*ChargeRevocationsRequest)(nil),    // 17: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil),   // 18: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),          // 19: tessaly.node.v1.ReportDebtsRequest
-	(*ChargeCounters)(nil),              // 20: tessaly.node.v1.ChargeCounters
-	(*ReportDebtsResponse)(nil),         // 21: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),     // 22: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),    // 23: tessaly.node.v1.ReportIndexUsageResponse
-	(*SnapshotRequest)(nil),             // 24: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),               // 25: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),               // 26: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                    // 27: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),             // 28: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),            // 29: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                  // 30: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),                // 31: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),             // 32: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),                // 33: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),                 // 34: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),              // 35: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                  // 36: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),                 // 37: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),             // 38: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),              // 39: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                       // 40: tessaly.node.v1.Grant
-	nil,                                 // 41: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	nil,                                 // 42: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	nil,                                 // 43: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 47: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 48: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 49: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 50: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 51: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 52: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 53: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 54: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 55: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 56: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 57: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 58: tessaly.logentry.v1.Mutation
+	(*CommitOffer)(nil),                 // 6: tessaly.node.v1.CommitOffer
+	(*WriteReplies)(nil),                // 7: tessaly.node.v1.WriteReplies
+	(*WriteReply)(nil),                  // 8: tessaly.node.v1.WriteReply
+	(*ReadRequest)(nil),                 // 9: tessaly.node.v1.ReadRequest
+	(*ListAccountsQuery)(nil),           // 10: tessaly.node.v1.ListAccountsQuery
+	(*ListTokensQuery)(nil),             // 11: tessaly.node.v1.ListTokensQuery
+	(*ReadResponse)(nil),                // 12: tessaly.node.v1.ReadResponse
+	(*FindRequestIDRequest)(nil),        // 13: tessaly.node.v1.FindRequestIDRequest
+	(*RequestLookup)(nil),               // 14: tessaly.node.v1.RequestLookup
+	(*FindRequestIDResponse)(nil),       // 15: tessaly.node.v1.FindRequestIDResponse
+	(*CompleteRevocationRequest)(nil),   // 16: tessaly.node.v1.CompleteRevocationRequest
+	(*CompleteRevocationResponse)(nil),  // 17: tessaly.node.v1.CompleteRevocationResponse
+	(*ChargeRevocationsRequest)(nil),    // 18: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil),   // 19: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),          // 20: tessaly.node.v1.ReportDebtsRequest
+	(*ChargeCounters)(nil),              // 21: tessaly.node.v1.ChargeCounters
+	(*ReportDebtsResponse)(nil),         // 22: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),     // 23: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),    // 24: tessaly.node.v1.ReportIndexUsageResponse
+	(*SnapshotRequest)(nil),             // 25: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 26: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 27: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 28: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 29: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 30: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 31: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 32: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 33: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 34: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 35: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 36: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 37: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 38: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 39: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 40: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 41: tessaly.node.v1.Grant
+	nil,                                 // 42: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	nil,                                 // 43: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 48: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 49: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 50: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 51: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 52: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 53: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 54: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 55: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 56: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 57: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 58: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 59: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	50, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	51, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	51, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	52, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
-	7,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	51, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
-	0,  // 8: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
-	9,  // 9: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
-	10, // 10: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	52, // 11: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	53, // 12: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	54, // 13: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	13, // 14: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	41, // 15: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	42, // 16: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	0,  // 17: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	52, // 18: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	43, // 19: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	44, // 20: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	45, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	46, // 22: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	47, // 23: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	48, // 24: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	55, // 25: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	56, // 26: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	57, // 27: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	34, // 28: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	31, // 29: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	32, // 30: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	33, // 31: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	27, // 32: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	30, // 33: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	49, // 34: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	36, // 35: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	37, // 36: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	40, // 37: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	39, // 38: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	58, // 39: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	20, // 40: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	20, // 41: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 42: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 43: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 44: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	8,  // 45: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	12, // 46: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	15, // 47: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	17, // 48: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	19, // 49: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	22, // 50: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	24, // 51: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	26, // 52: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	28, // 53: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 54: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	6,  // 55: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	11, // 56: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	14, // 57: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	16, // 58: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	18, // 59: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	21, // 60: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	23, // 61: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	25, // 62: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	35, // 63: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	29, // 64: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	54, // [54:65] is the sub-list for method output_type
-	43, // [43:54] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	8,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
+	52, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	6,  // 8: tessaly.node.v1.WriteReply.offer:type_name -> tessaly.node.v1.CommitOffer
+	0,  // 9: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
+	10, // 10: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
+	11, // 11: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
+	53, // 12: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	54, // 13: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	55, // 14: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	14, // 15: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
+	42, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	43, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	0,  // 18: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	53, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	44, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	45, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	46, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	47, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	48, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	49, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	56, // 26: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	57, // 27: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	58, // 28: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	35, // 29: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	32, // 30: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	33, // 31: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	34, // 32: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	28, // 33: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	31, // 34: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	50, // 35: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	37, // 36: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	38, // 37: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	41, // 38: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	40, // 39: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	59, // 40: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	21, // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	21, // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 43: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 44: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 45: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	9,  // 46: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	13, // 47: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	16, // 48: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	18, // 49: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	20, // 50: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	23, // 51: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	25, // 52: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	27, // 53: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	29, // 54: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 55: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	7,  // 56: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	12, // 57: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	15, // 58: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	17, // 59: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	19, // 60: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	22, // 61: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	24, // 62: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	26, // 63: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	36, // 64: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	30, // 65: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3507,7 +3635,7 @@ func file_internal_nodepb_shard_proto_init() {
 	if File_internal_nodepb_shard_proto != nil {
 		return
 	}
-	file_internal_nodepb_shard_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_nodepb_shard_proto_msgTypes[9].OneofWrappers = []any{
 		(*ReadRequest_GetAccount)(nil),
 		(*ReadRequest_GetToken)(nil),
 		(*ReadRequest_ListAccounts)(nil),
@@ -3519,7 +3647,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
