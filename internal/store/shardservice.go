@@ -131,13 +131,8 @@ func (s *Store) NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogPro
 }
 
 func (s *shardService) ProbeLogs(stream nodepb.ShardService_ProbeLogsServer) error {
-	for answer := s.store.NewProbeResponder(); ; {
-		request, err := stream.Recv()
-		if err == nil {
-			err = stream.Send(answer(request))
-		}
-		if err != nil {
-			return err
-		}
-	}
+	answer := s.store.NewProbeResponder()
+	return transport.ReceiveOnPoller(stream.Context(), stream.Recv, func(request *nodepb.LogProbeRequest) error {
+		return stream.Send(answer(request))
+	})
 }

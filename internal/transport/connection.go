@@ -18,6 +18,7 @@ import (
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *Connection) openSocket(ctx context.Context) (*nonblocking.Socket, error
 		return nil, err
 	}
 	shortenRetransmissionTimeout(raw)
-	return nonblocking.NewSocket(raw), nil
+	return nonblocking.NewSocket(poller.NewConnection(raw)), nil
 }
 
 func (c *Connection) openSharedSocket(ctx context.Context, _ string) (net.Conn, error) {

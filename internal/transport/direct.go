@@ -18,6 +18,7 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // DirectStream is a call option for a long-lived bidirectional stream on a Connection. The call gets a
@@ -78,6 +79,8 @@ type directStream struct {
 	socket *nonblocking.Socket
 	// connection is the TLS connection on socket.
 	connection net.Conn
+	// input reads from connection.
+	input io.Reader
 
 	sendMutex sync.Mutex
 	// hasSent is cleared once per probeInterval.
@@ -96,6 +99,7 @@ type directStream struct {
 func newDirectStream(ctx context.Context, socket *nonblocking.Socket, connection net.Conn) *directStream {
 	s := &directStream{socket: socket, connection: connection}
 	s.ctx, s.cancel = context.WithCancelCause(context.WithValue(ctx, directStreamKey{}, s))
+	s.input = s.getPolledConnection().WrapReader(connection)
 	socket.EnableBacklog()
 	return s
 }
@@ -197,6 +201,9 @@ func (s *directStream) writeFrame(kind frameKind, frame []byte) error {
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	frame[frameHeaderSize-1], s.hasSent = byte(kind), true
+	if !s.socket.IsDrained() {
+		s.getPolledConnection().ReleaseRunner()
+	}
 	s.socket.Cork()
 	_, err := s.connection.Write(frame)
 	if err = errors.Join(err, s.socket.Uncork()); err != nil {
@@ -208,7 +215,10 @@ func (s *directStream) writeFrame(kind frameKind, frame []byte) error {
 // readFrame skips probes. It stores the payload in buffer.
 func (s *directStream) readFrame(buffer *[]byte) (frameKind, error) {
 	for {
-		if _, err := io.ReadFull(s.connection, s.header[:]); err != nil {
+		s.getPolledConnection().BeginMessage()
+		if _, err := io.ReadFull(s.input, s.header[:]); errors.Is(err, poller.ErrNoInput) {
+			return 0, err
+		} else if err != nil {
 			return 0, s.fail(err)
 		}
 		size, kind := int64(binary.LittleEndian.Uint32(s.header[:])), frameKind(s.header[frameHeaderSize-1])
@@ -216,7 +226,7 @@ func (s *directStream) readFrame(buffer *[]byte) (frameKind, error) {
 			return 0, s.fail(status.Errorf(codes.ResourceExhausted, "message_size=%d, expected at most %d", size, MaxMessageSize))
 		}
 		*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-		if _, err := io.ReadFull(s.connection, *buffer); err != nil {
+		if _, err := io.ReadFull(s.input, *buffer); err != nil {
 			return 0, s.fail(err)
 		}
 		if kind != frameProbe {
@@ -242,6 +252,8 @@ func (s *directStream) receiveMessage(message any, handleEnd func(payload []byte
 		}
 	}
 	switch {
+	case errors.Is(err, poller.ErrNoInput):
+		return err
 	case err != nil:
 	case kind == frameEnd:
 		err = handleEnd(*buffer)

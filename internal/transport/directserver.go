@@ -17,6 +17,7 @@ import (
 	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // lingerTimeout bounds the wait for the client to read a direct stream to its status and close it. Closing the socket
@@ -70,7 +71,7 @@ type dispatchingCredentials struct {
 
 func (d dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	shortenRetransmissionTimeout(raw)
-	socket := nonblocking.NewSocket(raw)
+	socket := nonblocking.NewSocket(poller.NewConnection(raw))
 	connection, info, err := d.TransportCredentials.ServerHandshake(socket)
 	if err != nil || !isDirectProtocol(getProtocol(info)) {
 		return connection, info, err

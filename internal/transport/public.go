@@ -18,8 +18,6 @@ const (
 	maxPublicHeaderBytes   = 64 << 10
 	publicStreamWindow     = 1 << 20
 	publicKeepaliveTimeout = 10 * time.Second
-	// minPolledConnections is explained in journal/many-connections.md.
-	minPolledConnections = 256
 )
 
 // NewPublicServer returns the server for the public listener. Its services authenticate callers.
@@ -28,7 +26,7 @@ func NewPublicServer(credentials *pki.Credentials, limiter *connlimit.Limiter, i
 	return grpcserver.New(grpcserver.Options{
 		Credentials: credentials.TransportCredentials(credentials.PublicServerConfig()), InlineMethods: inlineMethods,
 		MaxStreams: MaxPublicStreams, MaxHeaderBytes: maxPublicHeaderBytes, MaxRequestBytes: maxPublicRequestBytes,
-		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter, MinPolledConnections: minPolledConnections,
+		StreamWindow: publicStreamWindow, ConnectionWindow: connectionWindow, Limiter: limiter,
 		HandshakeTimeout: handshakeTimeout, KeepaliveTimeout: publicKeepaliveTimeout,
 	})
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,12 +13,10 @@ func TestBothEndsOfANodeConnectionRetransmitEarly(t *testing.T) {
 	stream, _ := nodes.openSharedStream(t, "receiver", func([]byte) error { return nil })
 	receiver := nodes.pools["receiver"].multiplexer.findInbox(stream.shared.offer.Load().inboxID, "sender").stream
 	for _, end := range []*directStream{stream.directStream, receiver} {
-		raw, err := end.socket.Conn.(*net.TCPConn).SyscallConn()
+		fileDescriptor, err := end.getPolledConnection().Attach().DuplicateDescriptor()
 		require.NoError(t, err)
-		var microseconds int
-		require.NoError(t, raw.Control(func(fileDescriptor uintptr) {
-			microseconds, err = unix.GetsockoptInt(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
-		}))
+		microseconds, err := unix.GetsockoptInt(fileDescriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+		require.NoError(t, unix.Close(fileDescriptor))
 		if err != nil {
 			require.ErrorIs(t, err, unix.ENOPROTOOPT, "an earlier kernel lacks the option")
 		}

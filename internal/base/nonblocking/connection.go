@@ -8,7 +8,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,19 +65,6 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return c.reader.count, nil
-}
-
-// WaitForInput blocks the calling thread, instead of parking its goroutine, until Read would not wait. It returns false
-// if a signal or timeout came first. It ignores the read deadline, and Close waits for it.
-func (c *Connection) WaitForInput(timeout time.Duration) bool {
-	readyCount := 0
-	if c.raw != nil {
-		// The next Read reports any failure.
-		_ = c.raw.Control(func(fileDescriptor uintptr) {
-			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(fileDescriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
-		})
-	}
-	return readyCount > 0
 }
 
 // newReadError has the form of package net's errors, by which net/http recognizes a lost connection.

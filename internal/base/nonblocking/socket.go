@@ -17,7 +17,7 @@ const (
 // kernel does not accept at once is written by a temporary goroutine.
 type Socket struct {
 	net.Conn
-	descriptor *Connection
+	descriptor Descriptor
 	// silentIntervals is reset whenever data arrives.
 	silentIntervals atomic.Int32
 
@@ -32,9 +32,15 @@ type Socket struct {
 	writeErr      error
 }
 
-// NewSocket wraps connection, which must not be used otherwise.
-func NewSocket(connection net.Conn) *Socket {
-	return &Socket{Conn: connection, descriptor: NewConnection(connection)}
+// Descriptor is a connection with the TryWrite of Connection.
+type Descriptor interface {
+	net.Conn
+	TryWrite(data []byte) (int, error)
+}
+
+// NewSocket wraps connection, which must not be read or written otherwise.
+func NewSocket(connection Descriptor) *Socket {
+	return &Socket{Conn: connection, descriptor: connection}
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {

@@ -2,13 +2,11 @@ package grpcserver
 
 import "context"
 
-// MarkBulk keeps a stream whose messages take long to handle from the waiting threads and the poller, which serve
-// checks. ctx is a handler's context.
+// MarkBulk keeps a stream whose messages take long to handle from the poller, which serves checks, and from
+// delaying the other calls of its connection. ctx is a handler's context.
 func MarkBulk(ctx context.Context) {
 	if call, found := ctx.Value(streamKey{}).(*stream); found {
-		call.connection.mutex.Lock()
-		defer call.connection.mutex.Unlock()
-		call.isBulk = true
+		call.isBulk.Store(true)
 	}
 }
 

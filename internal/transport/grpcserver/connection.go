@@ -60,7 +60,7 @@ type connection struct {
 	silentPeriods atomic.Int32
 
 	// Only the reader uses these fields.
-	framer  *http2.Framer
+	frames  frameReader
 	headers headerReader
 	// unstarted holds the calls whose handlers start before the next read from the socket, unless their
 	// requests are complete earlier.
@@ -68,8 +68,6 @@ type connection struct {
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
 	inlineRunCount      uint64
-	// thread is set once the present reader has received a stream's message inline, among few connections.
-	thread *readerThread
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -110,9 +108,6 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 		return s.handshake.Read(s.Connection, buffer)
 	}
 	s.owner.prepareToBlock()
-	if thread := s.owner.thread; thread != nil {
-		thread.waitForInput(s.owner)
-	}
 	size, err = s.Connection.Read(buffer)
 	s.owner.silentPeriods.Store(0)
 	return size, err
@@ -135,7 +130,7 @@ func (c *connection) serve() {
 		return
 	}
 	// The handshake has grown this goroutine's stack far beyond what a reader needs.
-	c.server.workers.start(c.readFrames)
+	c.server.workers.Start(c.readFrames)
 }
 
 func (c *connection) performHandshake() error {
@@ -153,9 +148,7 @@ func (c *connection) performHandshake() error {
 	}
 	ctx := connlimit.NewContext(context.Background(), c.socket.ticket)
 	c.headers.initialize(peer.NewContext(ctx, &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
-	c.framer = http2.NewFramer(nil, c.socket.WrapReader(secure))
-	c.framer.SetMaxReadFrameSize(maxFrameBytes)
-	c.framer.SetReuseFrames()
+	c.frames.source = secure
 	c.socket.owner = c
 
 	preface := make([]byte, len(http2.ClientPreface))
@@ -165,7 +158,7 @@ func (c *connection) performHandshake() error {
 	if string(preface) != http2.ClientPreface {
 		return errProtocol
 	}
-	frame, err := c.framer.ReadFrame()
+	frame, err := c.frames.readFrame()
 	if err != nil {
 		return err
 	}
@@ -199,10 +192,6 @@ func (c *connection) open(secure net.Conn) bool {
 // readFrames is the reader. It returns when the connection has closed, when an inline call has passed
 // the role to another goroutine, or when the poller will call it again.
 func (c *connection) readFrames() {
-	// After an inline call has passed the role on, c.thread is the next reader's.
-	var thread *readerThread
-	c.thread = nil
-	defer func() { thread.unbind() }()
 	for c.socket.RunTasks() {
 		ready, err := c.readFrame()
 		switch {
@@ -214,22 +203,24 @@ func (c *connection) readFrames() {
 			c.startHandlers()
 			c.closeWithError(err)
 			return
-		case ready == nil:
-		case !ready.dispatch():
-			return
-		case c.server.connectionCount.Load() < int64(c.server.options.MinPolledConnections):
-			if thread == nil && ready.isAlone && ready.method.handleUnary == nil {
-				thread = new(readerThread)
-				c.thread = thread
-			}
-		case ready.isAlone:
-			thread.unbind()
-			thread, c.thread = nil, nil
-			if c.socket.SuggestDetach() {
-				set, _ := c.listWorkingSet()
-				c.socket.SetWorkingSet(set)
+		case ready != nil:
+			c.choosePoller(ready)
+			if !ready.dispatch() {
+				return
 			}
 		}
+	}
+}
+
+// choosePoller keeps the connections that carry inline calls in the poller, and those with a bulk stream out of it.
+func (c *connection) choosePoller(ready *stream) {
+	switch {
+	case ready.isBulk.Load():
+		c.socket.Attach()
+	case !ready.isStarted && !ready.method.isInline:
+	case c.socket.SuggestDetach():
+		set, _ := c.listWorkingSet()
+		c.socket.SetWorkingSet(set)
 	}
 }
 
@@ -239,7 +230,7 @@ func (c *connection) readFrame() (ready *stream, err error) {
 		c.prepareToBlock()
 	}
 	c.socket.BeginMessage()
-	frame, err := c.framer.ReadFrame()
+	frame, err := c.frames.readFrame()
 	if err == nil {
 		ready, err = c.handleFrame(frame)
 	}

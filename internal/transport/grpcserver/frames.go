@@ -112,9 +112,10 @@ func (c *connection) readHeaderBlock(first *http2.HeadersFrame) ([]byte, error) 
 		return first.HeaderBlockFragment(), nil
 	}
 	block := append([]byte(nil), first.HeaderBlockFragment()...)
+	c.socket.Attach()
 	// Each frame counts with its header, which bounds a sequence of empty ones.
 	for byteCount := len(block); byteCount <= headerLimitTolerance*c.server.options.MaxHeaderBytes; {
-		frame, err := c.framer.ReadFrame()
+		frame, err := c.frames.readFrame()
 		if err != nil {
 			return nil, err
 		}
@@ -156,17 +157,15 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	call.updateInputCharge()
 	call.isRequestEnded = frame.StreamEnded()
 	call.receiveSignal.notify()
-	switch isAlone := len(c.streams) == 1; {
+	switch {
 	case call.isRequestEnded && !call.isStarted:
-		call.isAlone = isAlone && call.method.isInline
 		return call, nil
 	case !call.claimReceive():
-	case isAlone:
-		call.isAlone = !call.isBulk
+	case !call.isBulk.Load() || len(c.streams) == 1:
 		return call, nil
 	default:
 		// A large message would delay the other calls.
-		c.server.workers.start(call.receiveOnWorker)
+		c.server.workers.Start(call.receiveOnWorker)
 	}
 	return nil, nil
 }

@@ -59,7 +59,7 @@ func IsOnRunner(ctx context.Context) bool {
 func (s *stream) releaseReader() {
 	if c := s.connection; s.inlineRun.Swap(0) != 0 {
 		c.socket.ReleaseRunner()
-		c.server.workers.start(c.readFrames)
+		c.server.workers.Start(c.readFrames)
 	}
 }
 
@@ -92,7 +92,7 @@ func StartReceiving(ctx context.Context, receive func() (isOpen bool)) {
 	call.connection.mutex.Lock()
 	defer call.connection.mutex.Unlock()
 	if call.receive = receive; call.claimReceive() {
-		call.connection.server.workers.start(call.receiveOnWorker)
+		call.connection.server.workers.Start(call.receiveOnWorker)
 	}
 }
 

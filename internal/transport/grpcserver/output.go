@@ -119,7 +119,7 @@ func (o *output) claimFlush() bool {
 // other calls' frames delay the caller by no more than that.
 func (c *connection) flushAndUnlock() {
 	if c.output.claimFlush() && c.writeFrames() {
-		c.server.workers.start(c.writeUntilEmpty)
+		c.server.workers.Start(c.writeUntilEmpty)
 	}
 	c.mutex.Unlock()
 }
@@ -127,7 +127,7 @@ func (c *connection) flushAndUnlock() {
 // flushInBackground is for a caller that holds the mutex and must not block.
 func (c *connection) flushInBackground() {
 	if c.output.claimFlush() {
-		c.server.workers.start(c.writeUntilEmpty)
+		c.server.workers.Start(c.writeUntilEmpty)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"testing"
@@ -35,13 +34,8 @@ func callUntilPolled(t *testing.T, clients ...testpb.TestServiceClient) {
 }
 
 func TestPolledConnectionServesEveryKindOfCall(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	server := startServer(t, nil, func(options *Options) { options.MinPolledConnections = 2 })
+	server := startServer(t, nil)
 	client, _ := server.dial(t)
-	for range 100 {
-		require.NoError(t, callEcho(t.Context(), client, nil))
-	}
-	require.True(t, hasReaderGoroutine())
 	other, _ := server.dial(t)
 	callUntilPolled(t, client, other)
 
@@ -71,7 +65,6 @@ func TestPolledConnectionServesEveryKindOfCall(t *testing.T) {
 }
 
 func TestPolledStreamNeedsNoReaderAndSurvivesAClosedWindow(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	server := startServer(t, nil)
 	client, _ := server.dial(t)
 	other, _ := server.dial(t)
@@ -109,7 +102,6 @@ func TestPolledStreamNeedsNoReaderAndSurvivesAClosedWindow(t *testing.T) {
 }
 
 func TestDeferredCallsWaitWithoutGoroutines(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	server := startServer(t, nil)
 	var callers errgroup.Group
 	var posts []func()
@@ -130,14 +122,13 @@ func TestDeferredCallsWaitWithoutGoroutines(t *testing.T) {
 
 // A lost task would keep its call, and so its connection, for ever.
 func TestPostedTasksRunWhileConnectionsMoveAndClose(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	server := startServer(t, nil)
 	go func() {
 		for {
 			select {
 			case post := <-server.service.deferred:
 				time.AfterFunc(rand.N(200*time.Microsecond), post)
-			case <-server.workers.stopped:
+			case <-server.stopped:
 				return
 			}
 		}
@@ -169,7 +160,6 @@ func countFileDescriptors(t *testing.T) int {
 // The limiter closes connections while they are detached, attached or between both, and new ones reuse their file descriptors.
 func TestEvictionsMixNoResponsesAndLeakNothing(t *testing.T) {
 	const maxConnections, callerCount, evictionCount = 12, 16, 200
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	// A finalizer would close a leaked file.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))

@@ -5,7 +5,7 @@
 //     each message of a stream that uses StartReceiving.
 //   - A call that waits can do so without a goroutine, and continue on that reader: see Call.
 //   - Any other call runs on a worker, which writes its own frames unless a write is in progress.
-//   - Among many connections, one that carries only such inline calls has no reader goroutine: package poller reads it.
+//   - A connection that carries such inline calls has no reader goroutine: package poller reads it.
 //   - An idle connection holds no output buffer, and a connection's HPACK state holds no pointer per entry.
 //
 // It has no interceptors, statistics handlers or compression, and a handler's context supports neither
@@ -18,13 +18,13 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/workers"
 	"github.com/tessaly/registry/internal/transport/poller"
 )
 
@@ -37,9 +37,6 @@ type Options struct {
 	// InlineMethods lists the full names of the unary methods that run on the connection's reader. Such a
 	// method must call ReleaseReader before it waits.
 	InlineMethods []string
-	// MinPolledConnections is the number of open connections from which those with one inline call at a time
-	// move to the poller. Fewer connections are served sooner by their own goroutines.
-	MinPolledConnections int
 
 	// Limiter admits the connections and their handshakes, and is told of their input and calls. A handler's context has the connection's ticket.
 	Limiter *connlimit.Limiter
@@ -72,15 +69,11 @@ type Server struct {
 	options  Options
 	methods  map[string]*method
 	services map[string]grpc.ServiceInfo
-	workers  workerPool
+	// stopped is closed when the server stops accepting.
+	stopped chan struct{}
+	workers *workers.Pool
 	// poller is set by Serve, and may be nil.
 	poller *poller.Poller
-	// connectionCount is len(connections).
-	connectionCount atomic.Int64
-	// waitingThreadCount counts the readers in readerThread.waitForInput.
-	waitingThreadCount atomic.Int32
-	// boundThreadCount counts the readers whose readerThread is bound.
-	boundThreadCount atomic.Int32
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -92,9 +85,10 @@ type Server struct {
 
 // New returns a server without services.
 func New(options Options) *Server {
+	stopped := make(chan struct{})
 	return &Server{
 		options: options, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{},
-		workers:     workerPool{tasks: make(chan func()), stopped: make(chan struct{})},
+		stopped: stopped, workers: workers.NewPool(stopped),
 		connections: map[*connection]struct{}{},
 	}
 }
@@ -131,10 +125,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		return grpc.ErrServerStopped
 	}
 	var err error
-	if s.poller, err = poller.New(s.workers.start); err != nil {
+	if s.poller, err = poller.GetShared(); err != nil {
 		return err
 	}
-	defer s.poller.Close()
 	go s.runKeepalive()
 	for {
 		accepted, err := listener.Accept()
@@ -143,7 +136,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			continue
 		}
 		select {
-		case <-s.workers.stopped:
+		case <-s.stopped:
 			return grpc.ErrServerStopped
 		default:
 		}
@@ -167,7 +160,6 @@ func (s *Server) addConnection(accepted net.Conn) {
 		return
 	}
 	s.connections[added] = struct{}{}
-	s.connectionCount.Add(1)
 	s.active.Add(1)
 	go added.serve()
 }
@@ -179,7 +171,6 @@ func (s *Server) removeConnection(removed *connection) {
 	if _, found := s.connections[removed]; found {
 		delete(s.connections, removed)
 		removed.socket.ticket.Release()
-		s.connectionCount.Add(-1)
 		s.active.Done()
 	}
 }
@@ -200,7 +191,7 @@ func (s *Server) runKeepalive() {
 	defer ticker.Stop()
 	for {
 		select {
-		case <-s.workers.stopped:
+		case <-s.stopped:
 			return
 		case <-ticker.C:
 		}
@@ -224,7 +215,7 @@ func (s *Server) GracefulStop() {
 // asked and that have only streams left, which may never end by themselves. The server keeps accepting. It has no effect on a stopping server.
 func (s *Server) DrainConnections() {
 	select {
-	case <-s.workers.stopped:
+	case <-s.stopped:
 		return
 	default:
 	}
@@ -274,7 +265,7 @@ func (s *Server) stopAccepting() {
 		return
 	}
 	s.isStopping = true
-	close(s.workers.stopped)
+	close(s.stopped)
 	if s.listener != nil {
 		_ = s.listener.Close() // Serve reports a listener that has failed.
 	}

@@ -30,9 +30,10 @@ type stream struct {
 	// inlineRun identifies the code of the call that the connection's reader is running, or is zero.
 	inlineRun atomic.Uint64
 	id        uint32
-	// isStarted and isAlone belong to the reader. isAlone is true if the call ran inline without another on its
-	// connection. completeRequestBytes is set before the handler starts.
-	isStarted, isAlone   bool
+	// isBulk is set by MarkBulk.
+	isBulk atomic.Bool
+	// isStarted belongs to the reader. completeRequestBytes is set before the handler starts.
+	isStarted            bool
 	completeRequestBytes int
 	metadataBytes        int
 	charge               connlimit.Charge
@@ -56,8 +57,6 @@ type stream struct {
 	// receive is nil until StartReceiving. isReceiving is true while a call of it is due or running, and after its last.
 	receive     func() (isOpen bool)
 	isReceiving bool
-	// isBulk is set by MarkBulk.
-	isBulk bool
 	// isMessageIncomplete is true while only a part of a response message has been queued.
 	isMessageIncomplete bool
 }
@@ -143,7 +142,7 @@ func (s *stream) Context() context.Context { return (*callContext)(s) }
 
 func (s *stream) start() {
 	s.isStarted = true
-	s.connection.server.workers.start(s.runHandler)
+	s.connection.server.workers.Start(s.runHandler)
 }
 
 // runHandler charges the call until its response is queued, which a client's flow control can delay without a limit.

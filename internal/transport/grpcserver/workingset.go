@@ -11,6 +11,5 @@ func (c *connection) listWorkingSet() (set poller.WorkingSet, isComplete bool) {
 		set.Add(call)
 	}
 	c.mutex.Unlock()
-	isComplete = set.Add(c.framer, "r", "readBuf", "frameCache")
-	return set, set.Add(c.secure, "rawInput.buf", "in.cipher.aead", "out.cipher.aead") && isComplete
+	return set, set.Add(c.secure, "rawInput.buf", "in.cipher.aead", "out.cipher.aead")
 }

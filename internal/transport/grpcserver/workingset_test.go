@@ -12,8 +12,8 @@ import (
 	"github.com/tessaly/registry/internal/pki/pkitest"
 )
 
-// After an upgrade of Go or of package http2, a failure here means that listWorkingSet needs the new field names.
-func TestWorkingSetFindsTheStateOfTLSAndTheFramer(t *testing.T) {
+// After an upgrade of Go, a failure here means that listWorkingSet needs the new field names.
+func TestWorkingSetFindsTheStateOfTLS(t *testing.T) {
 	credentials := pkitest.NewCluster(t).IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "gateway"})
 	serverSide, clientSide := net.Pipe()
 	defer serverSide.Close()
@@ -24,7 +24,7 @@ func TestWorkingSetFindsTheStateOfTLSAndTheFramer(t *testing.T) {
 	secure, _, err := credentials.TransportCredentials(credentials.PublicServerConfig()).ServerHandshake(serverSide)
 	require.NoError(t, err)
 
-	served := &connection{secure: secure, framer: http2.NewFramer(nil, secure)}
+	served := &connection{secure: secure}
 	_, isComplete := served.listWorkingSet()
 	require.True(t, isComplete)
 }

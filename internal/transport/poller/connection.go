@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +17,8 @@ import (
 const (
 	// minMessagesBetweenDetaches amortizes the system calls that move a connection between the two pollers.
 	minMessagesBetweenDetaches = 8
-	// maxBytesPerResume bounds the input that a runner handles for one connection. More gets its own goroutine.
-	maxBytesPerResume = 2 << 10
+	// maxBytesPerTurn ends a turn at the next message boundary. The connection then waits behind the others.
+	maxBytesPerTurn = 16 << 10
 )
 
 // ErrNoInput is the result of a read that began a message on a detached connection without input. It is
@@ -38,6 +37,8 @@ type Connection struct {
 	// SetPoller sets these fields.
 	poller *Poller
 	resume func()
+	// isUrgent is set by SetUrgent.
+	isUrgent bool
 
 	// Only the reader uses these fields.
 	isAtBoundary bool
@@ -53,10 +54,12 @@ type Connection struct {
 	// attached is nil while the connection is detached, and fileDescriptor is then valid.
 	attached       *nonblocking.Connection
 	fileDescriptor int
-	// runner has resumed the reader last, which has since read byteCount bytes.
-	runner    *runner
+	// runner has resumed the reader last.
+	runner *runner
+	// byteCount is the input of the present turn.
 	byteCount int
-	// mayHaveInput is false from a read that has emptied the socket until the next event.
+	age       inputAge
+	// mayHaveInput is false from the end of a turn's input until the next turn.
 	mayHaveInput, hasEnded, isPaused bool
 	// tasks is empty while the connection is attached.
 	tasks []Task
@@ -75,6 +78,21 @@ func NewConnection(socket net.Conn) *Connection {
 // SetPoller must precede SuggestDetach. resume continues the reader after Pause. It runs on a goroutine that other
 // connections need, so it must call ReleaseRunner before it waits for anything but this connection's Read or Write.
 func (c *Connection) SetPoller(poller *Poller, resume func()) { c.poller, c.resume = poller, resume }
+
+// SetUrgent lets the connection's input pass that of the others. It must precede SuggestDetach, and suits only a trusted peer
+// whose messages are small.
+func (c *Connection) SetUrgent() { c.isUrgent = true }
+
+// GetInputTime returns the result of ReadClock since which the input of the last read has waited for its turn, or an earlier
+// one. It returns zero if the connection is attached.
+func (c *Connection) GetInputTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != nil {
+		return 0
+	}
+	return c.age.readyTime
+}
 
 // BeginMessage lets reads fail with ErrNoInput until WrapReader's result has returned a byte.
 func (c *Connection) BeginMessage() { c.isAtBoundary = true }
@@ -120,7 +138,7 @@ func (c *Connection) Post(task Task) {
 	}
 	c.hasTasks.Store(true)
 	if c.tasks = append(c.tasks, task); c.isPaused && len(c.tasks) == 1 {
-		c.poller.addPosted(c.fileDescriptor)
+		c.poller.queueTasks(c.fileDescriptor)
 	}
 }
 
@@ -152,15 +170,18 @@ func (c *Connection) takeTask() (task Task) {
 	return task
 }
 
-// claimReader records an event, and returns true if claimant must call resume.
-func (c *Connection) claimReader(claimant *runner, cause event) bool {
+// claimReader begins a turn, and returns true if claimant must call resume.
+func (c *Connection) claimReader(claimant *runner, next turn, hasEnded bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.mayHaveInput, c.hasEnded = c.mayHaveInput || cause.hasInput, c.hasEnded || cause.hasEnded
+	if next.hasInput {
+		c.mayHaveInput, c.hasEnded, c.byteCount = true, c.hasEnded || hasEnded, 0
+		c.age.beginTurn(next.readyTime)
+	}
 	if !c.isPaused {
 		return false
 	}
-	c.isPaused, c.runner, c.byteCount = false, claimant, 0
+	c.isPaused, c.runner = false, claimant
 	claimant.current.Store(c)
 	return true
 }
@@ -196,7 +217,7 @@ func (c *Connection) SuggestDetach() (hasDetached bool) {
 	c.skippedMessageCount = minMessagesBetweenDetaches
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline || runtime.GOMAXPROCS(0) < minProcessorCount {
+	if c.attached == nil || c.writerCount > 0 || c.hasReadDeadline || c.hasWriteDeadline {
 		return false
 	}
 	// Closing its file descriptor is the only way to take a socket out of the runtime's poller.
@@ -209,17 +230,18 @@ func (c *Connection) SuggestDetach() (hasDetached bool) {
 		return false
 	}
 	_ = c.attached.Close()
-	c.attached, c.fileDescriptor, c.mayHaveInput = nil, duplicate, true
+	c.attached, c.fileDescriptor, c.mayHaveInput, c.age = nil, duplicate, true, inputAge{readyTime: ReadClock()}
 	return true
 }
 
 // SetWorkingSet is called by the reader, with the memory that resume uses.
 func (c *Connection) SetWorkingSet(set WorkingSet) { c.workingSet = set }
 
-func (c *Connection) attach() {
+// Attach gives the reader a goroutine of its own, until SuggestDetach succeeds again. The result is valid until then.
+func (c *Connection) Attach() *nonblocking.Connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.attachLocked()
+	return c.attachLocked()
 }
 
 // attachLocked returns the connection that can wait.
@@ -262,28 +284,24 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	return attached.Read(buffer)
 }
 
-// WaitForInput attaches the connection, and calls nonblocking.Connection.WaitForInput.
-func (c *Connection) WaitForInput(timeout time.Duration) bool {
-	c.mutex.Lock()
-	attached := c.attachLocked()
-	c.mutex.Unlock()
-	return attached.WaitForInput(timeout)
-}
-
 // readDetached makes no system call if the last one has emptied the socket.
 func (c *Connection) readDetached(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	} else if !c.mayHaveInput {
 		return 0, ErrNoInput
+	} else if c.byteCount >= maxBytesPerTurn && c.isAtBoundary {
+		now := ReadClock()
+		c.age.interruptTurn(now, func() int { return countUnreadBytes(c.fileDescriptor) })
+		c.poller.requeueInput(c.fileDescriptor, now)
+		c.mayHaveInput = false
+		return 0, ErrNoInput
 	}
 	count, err := nonblocking.Read(uintptr(c.fileDescriptor), buffer)
-	c.mayHaveInput = count == len(buffer) || count > 0 && c.hasEnded
+	c.mayHaveInput, c.byteCount = count == len(buffer) || count > 0 && c.hasEnded, c.byteCount+count
+	c.age.countRead(count, !c.mayHaveInput)
 	switch {
 	case count > 0:
-		if c.byteCount += count; c.byteCount > maxBytesPerResume {
-			c.releaseRunner()
-		}
 		return count, nil
 	case err == nil:
 		c.mayHaveInput = true
@@ -303,10 +321,8 @@ func (c *Connection) Write(data []byte) (int, error) {
 	count := 0
 	if c.attached == nil {
 		var err error
-		if count, err = nonblocking.Write(uintptr(c.fileDescriptor), data); err != nil && !errors.Is(err, unix.EAGAIN) {
-			return 0, os.NewSyscallError("write", err)
-		} else if count == len(data) {
-			return count, nil
+		if count, err = c.writeDetached(data); err != nil || count == len(data) {
+			return count, err
 		}
 	}
 	attached := c.attachLocked()
@@ -316,6 +332,24 @@ func (c *Connection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	c.writerCount--
 	return count + remainingCount, err
+}
+
+// TryWrite writes as much as it can without waiting for the peer.
+func (c *Connection) TryWrite(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != nil {
+		return c.attached.TryWrite(data)
+	}
+	return c.writeDetached(data)
+}
+
+func (c *Connection) writeDetached(data []byte) (int, error) {
+	count, err := nonblocking.Write(uintptr(c.fileDescriptor), data)
+	if err != nil && !errors.Is(err, unix.EAGAIN) {
+		return 0, os.NewSyscallError("write", err)
+	}
+	return count, nil
 }
 
 // Close resumes a paused reader, whose read then fails.

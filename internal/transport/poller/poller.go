@@ -1,8 +1,8 @@
-// Package poller reads many connections that each carry few messages, without a goroutine per connection.
+// Package poller is the event loop of a process. It serves many connections and timers on a few goroutines, called runners.
 //
 // The runtime's poller wakes a thread for most messages, makes a read that finds nothing after each, and leaves
-// a stack per connection for the garbage collector to scan. Here one goroutine serves the ready connections in
-// batches, and another starts only when a batch is full. journal/many-connections.md has the measurements.
+// a stack per connection for the garbage collector to scan. Here ready connections wait in a queue for their turn, and
+// another runner starts only when that queue grows old. journal/event-loops.md has the measurements.
 //
 // A Connection is attached to the runtime's poller, where it behaves like any net.Conn, or detached from it.
 // A detached one attaches itself before any operation waits, so a slow peer never delays the other connections.
@@ -12,47 +12,69 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/workers"
 )
 
 const (
-	// batchSize is the number of ready connections that one runner takes. A larger one saves thread wake-ups,
-	// and a smaller one shortens the queue behind a busy runner.
-	batchSize = 8
-	// minProcessorCount keeps a runner, which holds its processor also while it waits, from delaying other goroutines.
-	minProcessorCount = 3
-	// probeInterval is the period at which another runner starts while none waits. It bounds the delay behind
-	// a runner whose thread has stalled, for example in a page fault.
-	probeInterval = time.Millisecond
+	// stallTimeout is the time without a new turn after which another runner starts. It bounds the delay behind a long
+	// turn, or behind a runner that waits for a lock or a page.
+	stallTimeout = time.Millisecond
+	// maxRunnersPerProcessor bounds the runners that replace stalled ones.
+	maxRunnersPerProcessor = 4
 )
 
 // Poller serves detached connections. A nil Poller detaches none.
 type Poller struct {
 	// start runs a function on another goroutine.
-	start  func(func())
-	events *eventSet
-	// runnerCount counts the runners. Only the last one waits for an event, and it ends only after Close.
-	runnerCount atomic.Int32
-	// isWaiting is true while a runner waits for an event. probeTimer then stops, so an idle poller costs nothing.
-	isWaiting, isProbeScheduled atomic.Bool
-	probeTimer                  *time.Timer
-	// isClosing is set under mutex.
-	isClosing atomic.Bool
+	start      func(func())
+	events     *eventSet
+	timers     timerList
+	stallTimer *time.Timer
+	// isWaiting is true while a runner waits for an event, which one at a time does. It is set under mutex.
+	isWaiting atomic.Bool
 
-	mutex sync.RWMutex
-	// connections holds the detached connections by their file descriptors.
-	connections []*Connection
-
-	// postedMutex guards posted, the file descriptors of the paused connections that have a task, oldest first.
-	postedMutex sync.Mutex
-	posted      []int
-
-	timers timerList
+	// mutex guards the remaining fields. It may be locked under a connection's mutex.
+	mutex sync.Mutex
+	// slots is indexed by file descriptor.
+	slots []slot
+	queue turnQueue
+	// runnerCount includes the waiting and the yielding runners. It falls to zero only after Close.
+	runnerCount, yieldingCount int
+	// idleRunners have no goroutine.
+	idleRunners []*runner
+	// processorCount is a recent value of GOMAXPROCS.
+	processorCount int
+	// isRunnerRequested is true from a call of requestRunner until the runner has arrived.
+	isRunnerRequested bool
+	// collectTime is the last time at which events were collected, and turnTime the last at which a turn began.
+	collectTime, turnTime time.Duration
+	// meanWaitTime is a moving average of the waits for an event.
+	meanWaitTime                     time.Duration
+	isStallCheckScheduled, isClosing bool
 }
 
-var getShared = sync.OnceValues(func() (*Poller, error) { return New(func(task func()) { go task() }) })
+// slot is the state of a detached connection that collecting its event needs.
+type slot struct {
+	connection *Connection
+	isUrgent   bool
+	// isQueued is true while the queue has a turn for the connection's input.
+	isQueued bool
+	// hasEnded is true if the input ends with an error or end of file, for which no further event follows.
+	hasEnded bool
+}
+
+// event says that a connection may have input.
+type event struct {
+	fileDescriptor int
+	hasEnded       bool
+}
+
+var getShared = sync.OnceValues(func() (*Poller, error) { return New(workers.NewPool(nil).Start) })
 
 // GetShared returns the poller of the process, which must not be closed. A task that one of its connections posts to another
 // needs no wake-up.
@@ -66,11 +88,12 @@ func New(start func(func())) (*Poller, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("create a poller: %w", err)
 	}
-	p := &Poller{start: start, events: events}
-	p.probeTimer = time.AfterFunc(time.Hour, p.probe)
-	p.probeTimer.Stop()
-	p.runnerCount.Store(1)
-	start((&runner{poller: p}).run)
+	p := &Poller{start: start, events: events, processorCount: runtime.GOMAXPROCS(0), meanWaitTime: maxCountedWaitTime}
+	p.stallTimer = time.AfterFunc(time.Hour, p.checkForStall)
+	p.stallTimer.Stop()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.startRunner()
 	return p, nil
 }
 
@@ -80,160 +103,137 @@ func (p *Poller) Close() {
 		return
 	}
 	p.mutex.Lock()
-	connections := append([]*Connection(nil), p.connections...)
-	wasClosing := p.isClosing.Swap(true)
-	p.mutex.Unlock()
-	if wasClosing {
-		return
+	slots := slices.Clone(p.slots)
+	if !p.isClosing {
+		p.isClosing = true
+		p.events.wake()
 	}
-	for _, connection := range connections {
-		if connection != nil {
-			connection.attach()
+	p.mutex.Unlock()
+	for _, slot := range slots {
+		if slot.connection != nil {
+			slot.connection.Attach()
 		}
 	}
-	p.events.interrupt()
 }
 
 // addConnection reports whether events of fileDescriptor will reach connection.
 func (p *Poller) addConnection(fileDescriptor int, connection *Connection) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosing.Load() || p.events.add(fileDescriptor) != nil {
+	if p.isClosing || p.events.add(fileDescriptor) != nil {
 		return false
 	}
-	if missingCount := fileDescriptor + 1 - len(p.connections); missingCount > 0 {
-		p.connections = append(p.connections, make([]*Connection, missingCount)...)
+	if missingCount := fileDescriptor + 1 - len(p.slots); missingCount > 0 {
+		p.slots = append(p.slots, make([]slot, missingCount)...)
 	}
-	p.connections[fileDescriptor] = connection
+	p.slots[fileDescriptor] = slot{connection: connection, isUrgent: connection.isUrgent}
 	return true
 }
 
 func (p *Poller) removeConnection(fileDescriptor int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.events.remove(fileDescriptor)
-	p.connections[fileDescriptor] = nil
+	if p.runnerCount > 0 {
+		p.events.remove(fileDescriptor)
+	}
+	p.slots[fileDescriptor] = slot{}
 }
 
-// addPosted requires that the connection stays detached until it returns.
-func (p *Poller) addPosted(fileDescriptor int) {
-	p.postedMutex.Lock()
-	p.posted = append(p.posted, fileDescriptor)
-	isFirst := len(p.posted) == 1
-	p.postedMutex.Unlock()
-	// A runner sets isWaiting before it last looks at the list.
-	if isFirst && p.isWaiting.Load() {
+// queueTasks gives a paused connection a turn for its tasks.
+func (p *Poller) queueTasks(fileDescriptor int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: ReadClock()})
+	p.requestRunnerIfIdle()
+}
+
+// requeueInput gives a connection that has not read all of its input another turn.
+func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queueInput(event{fileDescriptor: fileDescriptor}, now)
+	p.requestRunnerIfIdle()
+}
+
+// queueInput requires the mutex. An event that was collected before its file descriptor was reused reaches the wrong
+// connection, and only causes reads that find nothing.
+func (p *Poller) queueInput(ready event, now time.Duration) {
+	slot, class := &p.slots[ready.fileDescriptor], priorityInput
+	if slot.hasEnded = slot.hasEnded || ready.hasEnded; slot.isQueued {
+		return
+	}
+	if slot.isQueued = true; slot.isUrgent {
+		class = priorityUrgent
+	}
+	p.queue.add(class, turn{fileDescriptor: ready.fileDescriptor, readyTime: now, hasInput: true})
+}
+
+// requestRunnerIfIdle requires the mutex. A runner that is not waiting looks at the queue before it does.
+func (p *Poller) requestRunnerIfIdle() {
+	if p.runnerCount == 1 && p.isWaiting.Load() {
+		p.requestRunner(1)
+	}
+}
+
+// requestRunner wakes the waiting runner, or starts one if there are fewer than maxCount. It requires the mutex.
+func (p *Poller) requestRunner(maxCount int) {
+	switch {
+	case p.isRunnerRequested || p.isClosing:
+	case p.isWaiting.Load():
+		p.isRunnerRequested = true
 		p.events.wake()
+	case p.runnerCount < maxCount:
+		p.startRunner()
 	}
 }
 
-// takePosted appends up to batchSize events.
-func (p *Poller) takePosted(events []event) []event {
-	p.postedMutex.Lock()
-	defer p.postedMutex.Unlock()
-	count := min(len(p.posted), batchSize)
-	for _, fileDescriptor := range p.posted[:count] {
-		events = append(events, event{fileDescriptor: fileDescriptor})
+// startRunner requires the mutex.
+func (p *Poller) startRunner() {
+	var started *runner
+	if last := len(p.idleRunners) - 1; last >= 0 {
+		started, p.idleRunners = p.idleRunners[last], p.idleRunners[:last]
+	} else {
+		started = newRunner(p)
 	}
-	p.posted = p.posted[count:]
-	return events
+	p.runnerCount++
+	p.isRunnerRequested, started.isNew = true, true
+	p.start(started.run)
 }
 
-// event says that a connection may have input or a task. One that was collected before its file descriptor was reused
-// reaches the wrong connection, and only causes reads that find nothing.
-type event struct {
-	fileDescriptor int
-	hasInput       bool
-	// hasEnded is true if the input ends with an error or end of file, for which no further event follows.
-	hasEnded bool
-}
-
-// runner is a batch of events. One goroutine at a time owns it.
-type runner struct {
-	poller *Poller
-	// current is the connection whose reader the owner is running. Whoever clears it becomes the owner.
-	current atomic.Pointer[Connection]
-	buffer  eventBuffer
-	batch   [batchSize]event
-	// unserved is a part of batch.
-	unserved []event
-	// isSaturated is true if the batch was full, and no further runner could start.
-	isSaturated bool
-}
-
-func (r *runner) run() {
-	for len(r.unserved) > 0 || r.collectEvents() {
-		next := r.unserved[0]
-		r.unserved = r.unserved[1:]
-		r.poller.mutex.RLock()
-		connection := r.poller.connections[next.fileDescriptor]
-		r.poller.mutex.RUnlock()
-		if connection != nil && connection.claimReader(r, next) {
-			connection.workingSet.load()
-			connection.resume()
-			if !r.current.CompareAndSwap(connection, nil) {
-				return
-			}
+// removeRunner requires the mutex.
+func (p *Poller) removeRunner(removed *runner) {
+	p.idleRunners = append(p.idleRunners, removed)
+	if p.runnerCount--; p.runnerCount > 0 && p.queue.length > 0 {
+		p.requestRunnerIfIdle()
+	} else if p.runnerCount == 0 {
+		for _, idle := range p.idleRunners {
+			idle.pollWaiter.Close()
 		}
+		p.timers.close()
+		p.events.close()
 	}
 }
 
-// collectEvents returns false if the runner has ended. Tasks complete requests, so they precede new input: under
-// overload the backlog then stays in the kernel, where it costs nothing and delays no other goroutine.
-func (r *runner) collectEvents() bool {
-	p := r.poller
-	if r.isSaturated {
-		// The goroutines that renew leases and commit writes may need more than the one processor that is left.
-		runtime.Gosched()
-	}
-	for mayWait := false; ; mayWait = true {
-		if p.timers.runDue(); mayWait {
-			p.isWaiting.Store(true)
-			p.timers.setAlarm(p.events)
-		}
-		events, isInterrupted := p.takePosted(r.batch[:0]), false
-		if len(events) == 0 {
-			events, isInterrupted = p.events.collect(events, &r.buffer, mayWait)
-		}
-		if mayWait {
-			p.isWaiting.Store(false)
-			p.scheduleProbe()
-		}
-		r.unserved, r.isSaturated = events, len(events) == batchSize && !p.addRunner()
-		if len(events) > 0 {
-			return true
-		}
-		for count := p.runnerCount.Load(); count > 1; count = p.runnerCount.Load() {
-			if p.runnerCount.CompareAndSwap(count, count-1) {
-				return false
-			}
-		}
-		if isInterrupted && p.runnerCount.CompareAndSwap(1, 0) {
-			p.timers.close()
-			p.events.close()
-			return false
-		}
+// scheduleStallCheck requires the mutex.
+func (p *Poller) scheduleStallCheck() {
+	if !p.isStallCheckScheduled {
+		p.isStallCheckScheduled = true
+		p.stallTimer.Reset(stallTimeout)
 	}
 }
 
-func (p *Poller) scheduleProbe() {
-	if p.isProbeScheduled.CompareAndSwap(false, true) {
-		p.probeTimer.Reset(probeInterval)
+// checkForStall repeats until the poller is idle, which then costs nothing.
+func (p *Poller) checkForStall() {
+	processorCount := runtime.GOMAXPROCS(0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.processorCount, p.isStallCheckScheduled = processorCount, false
+	hasRecentTurn := ReadClock()-p.turnTime < stallTimeout
+	isWaiting := p.isWaiting.Load()
+	if !hasRecentTurn && p.yieldingCount == 0 && (!isWaiting || p.queue.length > 0) {
+		p.requestRunner(maxRunnersPerProcessor * processorCount)
 	}
-}
-
-func (p *Poller) probe() {
-	if p.isProbeScheduled.Store(false); !p.isWaiting.Load() && !p.isClosing.Load() {
-		p.scheduleProbe()
-		p.addRunner()
+	if !p.isClosing && (hasRecentTurn || !isWaiting || p.runnerCount > 1) {
+		p.scheduleStallCheck()
 	}
-}
-
-// addRunner leaves one processor for the runtime's poller, which runs only on a processor that has no other work.
-func (p *Poller) addRunner() (isStarted bool) {
-	count := p.runnerCount.Load()
-	if isStarted = count > 0 && int(count) < runtime.GOMAXPROCS(0)-1 && p.runnerCount.CompareAndSwap(count, count+1); isStarted {
-		p.start((&runner{poller: p}).run)
-	}
-	return isStarted
 }

@@ -66,12 +66,11 @@ func (s *splittingSocket) Write(data []byte) (int, error) {
 
 // startServer requires at the end of the test that every runner has ended.
 func startServer(t *testing.T) *echoServer {
-	previous := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minProcessorCount))
 	certificateSource := httptest.NewTLSServer(http.NotFoundHandler())
 	certificateSource.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	// A sync.WaitGroup would be misused: the probe timer can start a runner after the previous one has ended.
+	// A sync.WaitGroup would be misused: the stall timer can start a runner after the previous one has ended.
 	var goroutineCount atomic.Int32
 	poller, err := New(func(task func()) {
 		goroutineCount.Add(1)
@@ -83,8 +82,11 @@ func startServer(t *testing.T) *echoServer {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		poller.Close()
-		require.Eventually(t, func() bool { return poller.runnerCount.Load() == 0 && goroutineCount.Load() == 0 }, testTimeout, pollInterval)
-		runtime.GOMAXPROCS(previous)
+		require.Eventually(t, func() bool {
+			poller.mutex.Lock()
+			defer poller.mutex.Unlock()
+			return poller.runnerCount == 0 && goroutineCount.Load() == 0
+		}, testTimeout, pollInterval)
 		require.NoError(t, listener.Close())
 	})
 	return &echoServer{poller: poller, listener: listener, config: certificateSource.TLS, release: make(chan struct{})}
@@ -195,7 +197,7 @@ func (p *echoPair) waitUntilAttached(t *testing.T) {
 func TestConcurrentConnectionsWithEverySize(t *testing.T) {
 	server := startServer(t)
 	var clients errgroup.Group
-	for range 5 * batchSize {
+	for range 40 {
 		pair := server.connect(t)
 		clients.Go(func() (err error) {
 			for index := 0; index < 200 && err == nil; index++ {
@@ -211,6 +213,40 @@ func TestConcurrentConnectionsWithEverySize(t *testing.T) {
 		})
 	}
 	require.NoError(t, clients.Wait())
+}
+
+// With one processor, the runner waits in the runtime's poller, and must yield to the clients.
+func TestEveryNumberOfProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for processorCount := 1; processorCount <= minKernelWaitProcessors; processorCount++ {
+		runtime.GOMAXPROCS(processorCount)
+		pair := startServer(t).connect(t)
+		for range 500 {
+			require.NoError(t, pair.exchange(10))
+		}
+		isAttached, _ := pair.getState()
+		require.False(t, isAttached)
+	}
+}
+
+func TestBacklogIsReadInSeveralTurns(t *testing.T) {
+	server := startServer(t)
+	pair := server.connect(t)
+	pair.send(t, encodeMessage([]byte(waitingMessage)))
+	require.Eventually(t, func() bool { _, isPaused := pair.getState(); return !isPaused }, testTimeout, pollInterval)
+	message, startTime := make([]byte, 500), ReadClock()
+	for range 3 * maxBytesPerTurn / len(message) {
+		pair.send(t, encodeMessage(message))
+	}
+	require.Eventually(t, func() bool { return pair.server.GetInputTime() > startTime }, testTimeout, pollInterval)
+	close(server.release)
+	require.NoError(t, pair.receive([]byte(waitingMessage)))
+	for range 3 * maxBytesPerTurn / len(message) {
+		require.NoError(t, pair.receive(message))
+	}
+	pair.server.mutex.Lock()
+	defer pair.server.mutex.Unlock()
+	require.Less(t, pair.server.byteCount, 2*maxBytesPerTurn)
 }
 
 func TestPartialInputDelaysNoOtherConnection(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 
 var clockOrigin = time.Now()
 
-// readClock returns a positive monotonic time.
-func readClock() time.Duration { return time.Since(clockOrigin) + 1 }
+// ReadClock returns a positive monotonic time.
+func ReadClock() time.Duration { return time.Since(clockOrigin) + 1 }
 
-// Timer runs a function on a runner, between two batches of events. So it needs no wake-up while the poller is busy, and
+// Timer runs a function on a runner, between two turns. So it needs no wake-up while the poller is busy, and
 // unlike the runtime's timers it is precise to microseconds. It is safe for concurrent use.
 type Timer struct {
 	poller      *Poller
@@ -35,7 +35,7 @@ func (t *Timer) Schedule(delay time.Duration) {
 		time.AfterFunc(delay, t.run)
 		return
 	}
-	p.timers.add(t, readClock()+delay)
+	p.timers.add(t, ReadClock()+delay)
 	// A runner sets isWaiting before it sets the alarm.
 	if p.isWaiting.Load() {
 		p.timers.setAlarm(p.events)
@@ -70,13 +70,16 @@ func (l *timerList) add(added *Timer, dueTime time.Duration) {
 	l.earliestTime.Store(int64(l.scheduled[0].dueTime))
 }
 
+func (l *timerList) isDue(now time.Duration) bool {
+	earliestTime := time.Duration(l.earliestTime.Load())
+	return earliestTime != 0 && earliestTime <= now
+}
+
 // runDue runs the earliest timer if it is due.
-func (l *timerList) runDue() {
-	if earliestTime := time.Duration(l.earliestTime.Load()); earliestTime != 0 {
-		if now := readClock(); earliestTime <= now {
-			if due := l.takeDue(now); due != nil {
-				due.run()
-			}
+func (l *timerList) runDue(now time.Duration) {
+	if l.isDue(now) {
+		if due := l.takeDue(now); due != nil {
+			due.run()
 		}
 	}
 }
@@ -105,7 +108,7 @@ func (l *timerList) setAlarm(events *eventSet) {
 	defer l.mutex.Unlock()
 	if len(l.scheduled) > 0 && l.scheduled[0].dueTime != l.alarmTime && !l.isClosed {
 		l.alarmTime = l.scheduled[0].dueTime
-		events.wakeAfter(l.alarmTime - readClock())
+		events.wakeAfter(l.alarmTime - ReadClock())
 	}
 }
 

@@ -1,15 +1,14 @@
-package grpcserver
+package poller
 
 import (
 	"runtime"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func TestBindingChangesOnlyTheTimeSliceAndIsUndone(t *testing.T) {
+func TestPreemptingThreadChangesOnlyTheTimeSliceAndIsRestored(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	readAttributes := func() unix.SchedAttr {
@@ -21,13 +20,13 @@ func TestBindingChangesOnlyTheTimeSliceAndIsUndone(t *testing.T) {
 	expected := original
 	// A kernel that reports no time slice does not support one, and neither does the idle policy.
 	if original.Runtime > 0 && original.Policy != unix.SCHED_IDLE {
-		expected.Runtime = uint64(readerTimeSlice)
+		expected.Runtime = uint64(shortTimeSlice)
 	}
 
-	var thread readerThread
-	require.True(t, thread.tryBind(new(atomic.Int32)))
-	bound := readAttributes()
-	thread.unbind()
-	require.Equal(t, expected, bound)
+	var thread preemptingThread
+	thread.enable()
+	enabled := readAttributes()
+	thread.restore()
+	require.Equal(t, expected, enabled)
 	require.Equal(t, original, readAttributes())
 }

@@ -1,0 +1,69 @@
+package poller
+
+import "time"
+
+// priority orders the turns. A higher one cannot starve a lower: urgent connections carry little, and input causes every task.
+type priority int
+
+const (
+	priorityUrgent priority = iota
+	// priorityTasks completes requests before new ones are read, so the backlog of an overload stays in the kernel.
+	priorityTasks
+	priorityInput
+
+	priorityCount
+)
+
+// turn lets a connection run its tasks, and also read if hasInput is true.
+type turn struct {
+	fileDescriptor int
+	readyTime      time.Duration
+	hasInput       bool
+}
+
+// turnQueue is first in, first out within each priority. The zero value is empty.
+type turnQueue struct {
+	rings  [priorityCount]turnRing
+	length int
+}
+
+type turnRing struct {
+	// turns has a length of zero or a power of two.
+	turns         []turn
+	first, length int
+}
+
+func (q *turnQueue) add(class priority, added turn) {
+	ring := &q.rings[class]
+	if ring.length == len(ring.turns) {
+		grown := make([]turn, max(2*len(ring.turns), 16))
+		copy(grown[copy(grown, ring.turns[ring.first:]):], ring.turns[:ring.first])
+		ring.turns, ring.first = grown, 0
+	}
+	ring.turns[(ring.first+ring.length)&(len(ring.turns)-1)] = added
+	ring.length++
+	q.length++
+}
+
+// take requires a queue that is not empty.
+func (q *turnQueue) take() turn {
+	ring := &q.rings[0]
+	for class := 1; ring.length == 0; class++ {
+		ring = &q.rings[class]
+	}
+	taken := ring.turns[ring.first]
+	ring.first = (ring.first + 1) & (len(ring.turns) - 1)
+	ring.length--
+	q.length--
+	return taken
+}
+
+// getAge returns how long the oldest turn has waited, or zero.
+func (q *turnQueue) getAge(now time.Duration) (age time.Duration) {
+	for class := range q.rings {
+		if ring := &q.rings[class]; ring.length > 0 {
+			age = max(age, now-ring.turns[ring.first].readyTime)
+		}
+	}
+	return age
+}
