@@ -5,7 +5,7 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY := dist
 
 .PHONY: build test test-long test-long-packages test-long-processes test-race test-race-packages test-race-processes
-.PHONY: test-upgrade simulate integration lint typecheck generate verify warm-caches release image
+.PHONY: test-upgrade simulate integration lint node-modules typecheck generate verify warm-caches release image
 
 # Builds bin/tessaly.
 build:
@@ -61,19 +61,21 @@ test-upgrade: build
 
 # Runs the tests with the build tag `integration`, which need other programs.
 INTEGRATION_FILES = $(shell grep -rl --include='*_test.go' '^//go:build.*integration' .)
-integration:
+integration: node-modules
 	$(GO) test -tags integration -timeout 30m \
 		-run "^($$(sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p' $(INTEGRATION_FILES) | paste -sd '|' -))$$" \
 		$(filter-out ./tests/helm/,$(sort $(dir $(INTEGRATION_FILES))))
 	$(GO) test -tags integration -timeout 30m -count=1 ./tests/helm
+
+node-modules:
+	npm install --silent --no-package-lock --prefix tools/typescript
 
 lint:
 	$(GO) vet -tags integration,fixture,simulation ./...
 	$(LINT) run --allow-parallel-runners ./...
 
 # Checks the types of the Python and JavaScript programs. It needs mypy and npm.
-typecheck:
-	npm install --silent --no-package-lock --prefix tools/typescript
+typecheck: node-modules
 	tools/typescript/node_modules/.bin/tsc --strict --allowJs --checkJs --noEmit --skipLibCheck --module nodenext \
 		--typeRoots tools/typescript/node_modules/@types --types node $$(git ls-files 'deploy/*.mjs')
 	mypy --strict --cache-dir /dev/null $$(git ls-files '*.py')

@@ -48,17 +48,20 @@ func (c *testCluster) startAPIServer(address string) protocolCaller {
 // runAPIServer returns a user of a kube-apiserver. It uses c1's certificate and key, for TLS and for
 // service accounts.
 func (c *testCluster) runAPIServer(kubeconfig string) protocolCaller {
+	return c.runAPIServerWithFlags(loopbacktest.ReserveAddress(c.t), append(c.listWebhookFlags(kubeconfig), "--service-account-issuer="+kubernetesAudience))
+}
+
+func (c *testCluster) runAPIServerWithFlags(address string, flags []string) protocolCaller {
 	etcdURL, peerURL := "http://"+loopbacktest.ReserveAddress(c.t), "http://"+loopbacktest.ReserveAddress(c.t)
-	address := loopbacktest.ReserveAddress(c.t)
 	c.startServer("etcd", "--data-dir", c.t.TempDir(), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(c.t, err)
 	keyPair := filepath.Join(filepath.Dir(c.getNode("c1").LogFile), "node")
-	c.startServer("kube-apiserver", append(c.listWebhookFlags(kubeconfig),
+	c.startServer("kube-apiserver", append(flags,
 		"--etcd-servers="+etcdURL, "--bind-address="+host, "--advertise-address="+host, "--secure-port="+port,
 		"--endpoint-reconciler-type=none", "--service-cluster-ip-range=192.0.2.0/24", "--authorization-mode=RBAC",
-		"--tls-cert-file="+keyPair+".crt", "--tls-private-key-file="+keyPair+".key", "--service-account-issuer="+kubernetesAudience,
+		"--tls-cert-file="+keyPair+".crt", "--tls-private-key-file="+keyPair+".key",
 		"--service-account-key-file="+keyPair+".crt", "--service-account-signing-key-file="+keyPair+".key")...)
 
 	authority, err := os.ReadFile(c.Manifest().CAFile)
