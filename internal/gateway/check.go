@@ -12,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/core/validity"
+	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
@@ -171,6 +172,9 @@ func allocateCheck() *check {
 
 // runCheck checks one token and waits for the result. It fails if the result is unavailable.
 func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenString string, arrival freshness.Instant, sendTime int64) (*check, error) {
+	if _, err := g.awaitRound(ctx, arrival, sendTime); err != nil {
+		return nil, err
+	}
 	attempt := allocateCheck()
 	attempt.begin(g, access, arrival, sendTime)
 	if !attempt.tryNow(tokenString, attempt.response) {
@@ -185,6 +189,24 @@ func (g *Gateway) runCheck(ctx context.Context, access *registry.Access, tokenSt
 	return attempt, nil
 }
 
+// awaitRound is prober.park for a caller that blocks, unless a lease may spare it the wait. It fails only if ctx ends.
+func (g *Gateway) awaitRound(ctx context.Context, arrival freshness.Instant, sendTime int64) (round barrier.Round, err error) {
+	if g.prober.mayUseLease(arrival, sendTime) {
+		return round, nil
+	}
+	rounds := make(chan barrier.Round, 1)
+	if !g.prober.park(arrival, 1, barrier.WaiterFunc(func(ended barrier.Round) { rounds <- ended })) {
+		return round, nil
+	}
+	grpcserver.ReleaseReader(ctx)
+	select {
+	case round = <-rounds:
+		return round, nil
+	case <-ctx.Done():
+		return round, errNotFresh
+	}
+}
+
 // wait is submit for a caller that blocks. It fails only if ctx ends.
 func (c *check) wait(ctx context.Context) (finished *check, err error) {
 	results := make(chan *check, 1)
@@ -195,22 +217,5 @@ func (c *check) wait(ctx context.Context) (finished *check, err error) {
 		return finished, nil
 	case <-ctx.Done():
 		return nil, errNotFresh
-	}
-}
-
-// prefetchProofs requests the proofs of freshness for tokens whose checks start only once their caller is authenticated,
-// so that they share the caller's barrier instead of following it.
-func (g *Gateway) prefetchProofs(arrival freshness.Instant, sendTime int64, tokenStrings ...string) {
-	var isRequested [token.MaxShardCount]bool
-	remainingCount := len(g.getShards())
-	for position := 0; position < len(tokenStrings) && remainingCount > 0; position++ {
-		if tokenString := tokenStrings[position]; !token.HasNativePrefix(tokenString) {
-			g.prefetchImportedProof(arrival, sendTime, tokenString)
-		} else if id, err := token.Parse(tokenString); err == nil {
-			if target, err := g.findShard(id.Slot()); err == nil && !isRequested[target.number] {
-				isRequested[target.number], remainingCount = true, remainingCount-1
-				target.prefetchProof(arrival, sendTime)
-			}
-		}
 	}
 }

@@ -47,18 +47,6 @@ func (q *aliasQuery) Answer(uint64) { q.onResult(true) }
 // Refuse implements freshness.Query.
 func (q *aliasQuery) Refuse() { q.onResult(false) }
 
-// findAlias returns the ID of an imported token from the index, however stale that is. found is false if that does not
-// settle the question.
-func (s *shard) findAlias(digest token.Digest) (id token.ID, found bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.index == nil {
-		return id, false
-	}
-	alias := s.index.LookupAlias(digest)
-	return alias.ID, alias.Exists && !alias.HasTombstone
-}
-
 // tryImportedNow is tryNow for a text that is not a native token.
 func (c *check) tryImportedNow(text string) bool {
 	digest, isImportable := token.ComputeImportedDigest(text)
@@ -99,7 +87,6 @@ func (c *check) decideWithoutToken(alias index.Alias) bool {
 
 // submitAlias waits for the alias of a submitted check, and then for its token.
 func (c *check) submitAlias() {
-	c.gateway.prefetchTokenProof(c.arrival, c.sendTime, c.shard, c.id.Digest())
 	lookup := &aliasQuery{shard: c.shard, digest: c.id.Digest()}
 	lookup.onResult = func(isProven bool) {
 		switch {
@@ -120,26 +107,6 @@ func (c *check) submitID(id token.ID) {
 		c.onResult(c)
 	} else {
 		c.shard.submit(c.findWaitingPrincipal(), c.arrival, c.sendTime, c)
-	}
-}
-
-// prefetchImportedProof is prefetchProofs for a text that is not a native token.
-func (g *Gateway) prefetchImportedProof(arrival freshness.Instant, sendTime int64, text string) {
-	digest, isImportable := token.ComputeImportedDigest(text)
-	target, err := g.findShard(digest.Slot())
-	if !isImportable || err != nil {
-		return
-	}
-	target.prefetchProof(arrival, sendTime)
-	g.prefetchTokenProof(arrival, sendTime, target, digest)
-}
-
-// prefetchTokenProof requests the proof for the token that an unproven alias names, so that it does not follow the alias's.
-func (g *Gateway) prefetchTokenProof(arrival freshness.Instant, sendTime int64, aliasShard *shard, digest token.Digest) {
-	if id, found := aliasShard.findAlias(digest); found {
-		if target, err := g.findShard(id.Slot()); err == nil {
-			target.prefetchProof(arrival, sendTime)
-		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -55,7 +56,7 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 	s.gateway.paceSingleCheck(ctx, workPerMessage)
 	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
 	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
-		started.respondLater(call)
+		started.respondLater((*callResponder)(call))
 		return nil, grpcserver.ErrDeferred
 	}
 	return started.wait(ctx)
@@ -138,6 +139,8 @@ type checkBatch struct {
 	request   *tessalyv1.CheckStreamRequest
 	arrival   freshness.Instant
 	slotCount int64
+	// round is zero unless the batch was parked.
+	round barrier.Round
 	// callerDownShard is the DownShard of the check of the caller's admin token.
 	callerDownShard *uint32
 }
@@ -244,8 +247,7 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 	return requirement
 }
 
-// serveBatch authenticates the caller again, since its credential may have been revoked, and starts the
-// checks. If that must wait for a grant, it continues in a posted task, so later batches share it.
+// serveBatch parks the batch at the barrier, and continues in a posted task, so later batches share the round.
 // It then takes the lists out of request, which the caller may reuse. Unless isAdmitted, every check is unavailable.
 func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, isAdmitted bool) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
@@ -255,32 +257,67 @@ func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckSt
 	if !isAdmitted {
 		return s.startChecks(batch, nil, errNotFresh)
 	}
-	sendTime := request.GetSendTimeUnixNanos()
+	if s.gateway.prober.mayUseLease(batch.arrival, request.GetSendTimeUnixNanos()) {
+		return s.authorizeBatch(batch)
+	}
+	waiting, charged, err := s.detachBatch(batch)
+	if err != nil {
+		// The checks of a caller with a certificate can wait at their shards without the message.
+		return s.authorizeBatch(batch)
+	}
+	resume := func(round barrier.Round) {
+		waiting.round = round
+		s.postStep(charged, func() error { return s.authorizeBatch(waiting) })
+	}
+	if !s.gateway.prober.park(batch.arrival, len(waiting.request.GetTokens()), barrier.WaiterFunc(resume)) {
+		charged.addReferences(-1)
+		return s.authorizeBatch(waiting)
+	}
+	return nil
+}
+
+// detachBatch moves the lists out of the batch's request, and charges the stream for them. A failure changes nothing.
+func (s *checkStream) detachBatch(batch checkBatch) (checkBatch, *messageCharge, error) {
+	request := batch.request
+	charged, err := s.chargeMessage(request)
+	if err != nil {
+		return batch, nil, err
+	}
+	batch.request = &tessalyv1.CheckStreamRequest{
+		FirstCheckId: request.GetFirstCheckId(), SendTimeUnixNanos: request.GetSendTimeUnixNanos(),
+		Tokens: request.GetTokens(), Scopes: request.GetScopes(), Audiences: request.GetAudiences(),
+	}
+	request.Tokens, request.Scopes, request.Audiences = nil, nil, nil
+	return batch, charged, nil
+}
+
+// postStep continues a detached batch. A step that waits again takes a new charge.
+func (s *checkStream) postStep(charged *messageCharge, step func() error) {
+	s.call.Post(func() {
+		charged.addReferences(-1)
+		if err := step(); err != nil {
+			s.end(err)
+		}
+	})
+}
+
+// authorizeBatch authenticates the caller again, since its credential may have been revoked, and starts the checks.
+func (s *checkStream) authorizeBatch(batch checkBatch) error {
 	attempt := tokenAttemptPool.Get().(*tokenAttempt)
 	defer tokenAttemptPool.Put(attempt)
-	access, isDecided, err := attempt.tryAuthorizeChecks(s.caller, batch.arrival, sendTime)
+	access, isDecided, err := attempt.tryAuthorizeChecks(s.caller, batch.arrival, batch.request.GetSendTimeUnixNanos())
 	if isDecided {
 		return s.startChecks(batch, access, err)
 	}
-	s.gateway.prefetchProofs(batch.arrival, sendTime, request.GetTokens()...)
-	charged, err := s.chargeMessage(request)
+	waiting, charged, err := s.detachBatch(batch)
 	if err != nil {
 		return err
 	}
-	waiting := batch
-	waiting.request = &tessalyv1.CheckStreamRequest{FirstCheckId: request.GetFirstCheckId(), SendTimeUnixNanos: sendTime}
-	waiting.request.Tokens, request.Tokens = request.GetTokens(), nil
-	waiting.request.Scopes, request.Scopes = request.GetScopes(), nil
-	waiting.request.Audiences, request.Audiences = request.GetAudiences(), nil
 	attempt.check.submit(func(finished *check) {
-		s.call.Post(func() {
-			defer charged.addReferences(-1)
+		s.postStep(charged, func() error {
 			access, err := s.caller.authorizeToken(finished)
-			resumed := waiting
-			resumed.callerDownShard = finished.response.DownShard
-			if err := s.startChecks(resumed, access, err); err != nil {
-				s.end(err)
-			}
+			waiting.callerDownShard = finished.response.DownShard
+			return s.startChecks(waiting, access, err)
 		})
 	})
 	return nil
@@ -331,6 +368,7 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
 	}
 	defer s.waitingSlots.Release(slotCount)
+	s.gateway.checkLatency.sampleRequest(batch.arrival.Monotonic, batch.round)
 	return s.send(message)
 }
 

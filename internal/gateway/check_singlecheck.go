@@ -8,17 +8,44 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
-// singleCheck serves a protocol that has one check per request: it authorizes the caller, and then checks the token.
-// Either step may have to wait, which wait does on the caller's goroutine, and respondLater without one.
+// CheckResponder is the connection's side of a check that waits without a goroutine.
+type CheckResponder interface {
+	// Post runs task later, preferably on the goroutine that serves the connection. It must not block or run task itself, because
+	// its caller may hold a shard's lock.
+	Post(task func())
+	// Respond is called once, by the call that starts the check or by a posted task. The result is valid or invalid unless err is set.
+	Respond(response *tessalyv1.CheckResponse, err error)
+}
+
+// callResponder is the CheckResponder of a unary gRPC call.
+type callResponder grpcserver.Call
+
+func (r *callResponder) Post(task func()) { (*grpcserver.Call)(r).Post(task) }
+
+func (r *callResponder) Respond(response *tessalyv1.CheckResponse, err error) {
+	(*grpcserver.Call)(r).Respond(response, err)
+}
+
+// singleCheck serves a protocol that has one check per request: it awaits a round, authorizes the caller, and checks the token.
+// Each step may have to wait, which wait does on the caller's goroutine, and respondLater without one.
 type singleCheck struct {
 	caller      caller
 	tokenString string
 	requirement registry.Requirement
 	arrival     freshness.Instant
 	sendTime    int64
+
+	// isStarted is set once the request has passed the barrier, where it has awaited round.
+	isStarted bool
+	round     barrier.Round
+	// responder is that of respondLater.
+	responder CheckResponder
+	// resumeTask is resumeAtResponder. It stays with the pooled value, so that a check allocates no closure.
+	resumeTask func()
 
 	// attempt is the present step. It is the check of the token once isAuthorized is true.
 	attempt      tokenAttempt
@@ -43,12 +70,18 @@ func (c *caller) startCheck(tokenString string, sendTime int64, requirement regi
 	}
 	s.caller, s.tokenString, s.requirement, s.response = *c, tokenString, requirement, storage
 	s.sendTime, s.arrival = c.filterSendTime(sendTime), c.gateway.readClocks()
-	if access, isDecided, err := s.attempt.tryAuthorizeChecks(&s.caller, s.arrival, s.sendTime); isDecided {
-		s.checkToken(access, err)
-	} else {
-		c.gateway.prefetchProofs(s.arrival, s.sendTime, tokenString)
+	if c.gateway.prober.mayUseLease(s.arrival, s.sendTime) {
+		s.authorizeCaller()
 	}
 	return s
+}
+
+// authorizeCaller is the first step after the barrier.
+func (s *singleCheck) authorizeCaller() {
+	s.isStarted = true
+	if access, isDecided, err := s.attempt.tryAuthorizeChecks(&s.caller, s.arrival, s.sendTime); isDecided {
+		s.checkToken(access, err)
+	}
 }
 
 // checkToken takes the result of the authorization.
@@ -60,12 +93,12 @@ func (s *singleCheck) checkToken(access *registry.Access, err error) {
 	s.isAuthorized = true
 	s.attempt.check.begin(s.caller.gateway, access, s.arrival, s.sendTime)
 	if s.attempt.check.tryNow(s.tokenString, s.response) {
-		s.resume(&s.attempt.check)
+		s.finishStep(&s.attempt.check)
 	}
 }
 
-// resume takes the result of the present step.
-func (s *singleCheck) resume(finished *check) {
+// finishStep takes the result of the present step.
+func (s *singleCheck) finishStep(finished *check) {
 	switch {
 	case !s.isAuthorized:
 		s.checkToken(s.caller.authorizeToken(finished))
@@ -90,34 +123,71 @@ func (s *singleCheck) takeResult() (response *tessalyv1.CheckResponse, err error
 	if err = s.err; err == nil {
 		response = s.response
 	}
+	if s.isStarted {
+		s.caller.gateway.checkLatency.sampleRequest(s.arrival.Monotonic, s.round)
+	}
 	storage := s.attempt.check.storage
 	storage.Detach()
-	*s = singleCheck{}
+	*s = singleCheck{resumeTask: s.resumeTask}
 	s.attempt.check.storage = storage
 	singleCheckPool.Put(s)
 	return response, err
 }
 
 func (s *singleCheck) wait(ctx context.Context) (*tessalyv1.CheckResponse, error) {
+	if !s.isDone && !s.isStarted {
+		var err error
+		if s.round, err = s.caller.gateway.awaitRound(ctx, s.arrival, s.sendTime); err != nil {
+			s.fail(err)
+		} else {
+			s.authorizeCaller()
+		}
+	}
 	for !s.isDone {
 		if finished, err := s.attempt.check.wait(ctx); err != nil {
 			s.fail(err)
 		} else {
-			s.resume(finished)
+			s.finishStep(finished)
 		}
 	}
 	return s.takeResult()
 }
 
-// respondLater requires that isDone is false. Each wait ends within freshness.QueryTimeout.
-func (s *singleCheck) respondLater(call *grpcserver.Call) {
+// respondLater ends the check without blocking. Each wait ends within freshness.QueryTimeout.
+func (s *singleCheck) respondLater(responder CheckResponder) {
+	if s.responder = responder; s.isDone || s.isStarted {
+		s.respondOrSubmit()
+		return
+	}
+	if s.resumeTask == nil {
+		s.resumeTask = s.resumeAtResponder
+	}
+	if !s.caller.gateway.prober.park(s.arrival, 1, s) {
+		s.resumeAtResponder()
+	}
+}
+
+// Resume implements barrier.Waiter.
+func (s *singleCheck) Resume(round barrier.Round) {
+	s.round = round
+	s.responder.Post(s.resumeTask)
+}
+
+func (s *singleCheck) resumeAtResponder() {
+	s.authorizeCaller()
+	s.respondOrSubmit()
+}
+
+func (s *singleCheck) respondOrSubmit() {
+	responder := s.responder
+	if s.isDone {
+		responder.Respond(s.takeResult())
+		return
+	}
 	s.attempt.check.submit(func(finished *check) {
-		call.Post(func() {
-			if s.resume(finished); s.isDone {
-				call.Respond(s.takeResult())
-			} else {
-				s.respondLater(call)
-			}
+		responder.Post(func() {
+			s.finishStep(finished)
+			s.respondOrSubmit()
 		})
 	})
 }

@@ -3,89 +3,138 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/admission/fanout"
-	"github.com/tessaly/registry/internal/base/nonblocking"
-	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// prober sends the probes of all shards in rounds, with one message per store. Rounds overlap, so a check on the barrier
-// path waits for one round trip and at most requestSpacing, or longer in a large cluster.
+const (
+	// Rounds are spacingPerMessage apart for each remote store that they go to, and at least minRoundSpacing. A gateway's
+	// cost of probing then does not grow with the cluster. See journal/single-barrier.md.
+	spacingPerMessage = 100 * time.Microsecond
+	minRoundSpacing   = 100 * time.Microsecond
+)
+
+// prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
+// overlap, so a check waits for one round trip and at most one spacing.
 type prober struct {
-	// signal has a value after a shard was scheduled.
-	signal chan struct{}
-
-	mutex     sync.Mutex
-	scheduled []*shard
+	barrier barrier.Barrier
+	links   freshness.LinkSet
+	gateway *Gateway
+	// outdated has the shards whose probe the next round replaces, and waiting those at which a query awaits a round.
+	outdated, waiting shardSet
+	// voterSets has the distinct placements.
+	voterSets atomic.Pointer[[][]*probeStream]
+	// responseTime is like shard.messageTime, for the responses to rounds, which concern every shard.
+	responseTime atomic.Pointer[clock.Interval]
+	// leaseEndTime is a monotonic time after which no shard has a lease.
+	leaseEndTime atomic.Int64
 }
 
-// schedule may be called under a shard's lock.
-func (p *prober) schedule(target *shard) {
-	p.mutex.Lock()
-	p.scheduled = append(p.scheduled, target)
-	p.mutex.Unlock()
-	wakeup.Signal(p.signal)
+func (p *prober) run(ctx context.Context) { p.barrier.Run(ctx, p) }
+
+// ReadTime implements barrier.Sender.
+func (p *prober) ReadTime() time.Duration { return p.gateway.options.Clock.Monotonic() }
+
+// SendRound implements barrier.Sender. The local store answers while the others' requests are under way.
+func (p *prober) SendRound(now time.Duration) (spacing time.Duration) {
+	sessions := p.gateway.getSessions()
+	p.replaceOutdatedProbes(sessions)
+	var local *probeStream
+	for _, target := range sessions {
+		if target.probes.isLocal() {
+			local = target.probes
+		} else if target.probes.sendRound(now) {
+			spacing += spacingPerMessage
+		}
+	}
+	if local != nil {
+		local.sendRound(now)
+	}
+	return max(spacing, minRoundSpacing)
 }
 
-// takeScheduled empties the list, which continues in the capacity of spare.
-func (p *prober) takeScheduled(spare []*shard) []*shard {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	scheduled := p.scheduled
-	p.scheduled = spare[:0]
-	return scheduled
+func (p *prober) replaceOutdatedProbes(sessions map[uint64]*session) {
+	for number := range p.outdated.listMembers() {
+		p.outdated.update(number, false)
+		// The topology only says whom to ask. The replies say who counts.
+		storeIDs := slices.Clone(p.gateway.options.Topology.Get().GetShards()[number].GetStoreIds())
+		probe := p.gateway.getShards()[number].createProbe(&storeIDs)
+		for _, storeID := range storeIDs {
+			if target := sessions[storeID]; target != nil && probe != nil {
+				target.probes.replaceProbe(probe)
+			}
+		}
+	}
 }
 
-// run sends rounds until ctx ends.
-func (p *prober) run(ctx context.Context, routes *router) {
-	var shards []*shard
-	var storeIDs []uint64
-	probesByStore := make(map[uint64][]*nodepb.LogProbe)
-	// The runtime would round a sleep up to a millisecond whenever the process is idle.
-	spacingEnded := make(chan struct{}, 1)
-	spacingTimer := nonblocking.NewTimer(func() { wakeup.Signal(spacingEnded) })
-	defer spacingTimer.Close()
+// replaceAllProbes follows a new stream or placement, whose stores may have no probe yet.
+func (p *prober) replaceAllProbes() {
+	for number := range p.gateway.getShards() {
+		p.outdated.update(uint32(number), true)
+	}
+	p.barrier.RequestNext()
+}
+
+// observeTopology follows the update of the sessions.
+func (p *prober) observeTopology(current *nodepb.Topology) {
+	var voterSets [][]*probeStream
+	sessions := p.gateway.getSessions()
+	for _, placement := range current.GetShards() {
+		var voters []*probeStream
+		for _, storeID := range slices.Sorted(slices.Values(placement.GetStoreIds())) {
+			if voter := sessions[storeID]; voter != nil {
+				voters = append(voters, voter.probes)
+			}
+		}
+		if len(voters) > 0 && !slices.ContainsFunc(voterSets, func(other []*probeStream) bool { return slices.Equal(other, voters) }) {
+			voterSets = append(voterSets, voters)
+		}
+	}
+	p.voterSets.Store(&voterSets)
+	p.replaceAllProbes()
+}
+
+// observeResponse continues the requests that a store's response may have proven. It reports whether a shard had any.
+func (p *prober) observeResponse() (hadWaitingShard bool) {
+	if voterSets := p.voterSets.Load(); voterSets != nil {
+		p.barrier.Complete(barrier.ComputeCompletedTime(*voterSets))
+	}
+	for number := range p.waiting.listMembers() {
+		target := p.gateway.getShards()[number]
+		hadWaitingShard = target.updateHolder(func() { target.holder.ObserveRound() }) || hadWaitingShard
+	}
+	return hadWaitingShard
+}
+
+func (p *prober) observeTime(messageTime clock.Interval) {
 	for {
-		select {
-		case <-p.signal:
-		case <-ctx.Done():
+		previous := p.responseTime.Load()
+		if previous != nil && !replacesMessageTime(messageTime, *previous) || p.responseTime.CompareAndSwap(previous, &messageTime) {
 			return
 		}
-		shards = p.takeScheduled(shards)
-		startTime, placements := time.Now(), routes.options.Topology.Get().GetShards()
-		for _, scheduled := range shards {
-			// The topology only says whom to ask. The replies say who counts.
-			storeIDs = append(storeIDs[:0], placements[scheduled.number].GetStoreIds()...)
-			if probe := scheduled.createProbe(routes, &storeIDs); probe != nil {
-				slices.Sort(storeIDs)
-				for _, storeID := range slices.Compact(storeIDs) {
-					probesByStore[storeID] = append(probesByStore[storeID], probe)
-				}
-			}
-		}
-		if len(probesByStore) > 0 {
-			spacing := sendProbes(routes.getSessions(), probesByStore)
-			clear(probesByStore)
-			spacingTimer.Reset(spacing - time.Since(startTime))
-			<-spacingEnded
-		}
 	}
 }
 
-// sendProbes sends one round, and returns the time from its start to the next. The local store answers while the others'
-// requests are under way.
-func sendProbes(sessions map[uint64]*session, probesByStore map[uint64][]*nodepb.LogProbe) (spacing time.Duration) {
-	spacing = requestSpacing
-	for _, isLocal := range []bool{false, true} {
-		for storeID, probes := range probesByStore {
-			if target := sessions[storeID]; target != nil && target.probes.isLocal() == isLocal {
-				target.probes.send(&nodepb.LogProbeRequest{Probes: probes})
-				spacing = max(spacing, fanout.ComputeMaxDelay(time.Duration(target.fanOutInterval.Load())))
-			}
-		}
-	}
-	return spacing
+func (p *prober) tick(now freshness.Instant) {
+	p.barrier.Tick(now.Monotonic)
+	// Without rounds, a time from before a backward step of the clocks would stay.
+	bounds, _ := p.gateway.correctTime(now)
+	p.observeTime(bounds)
+}
+
+// mayUseLease reports whether a lease may spare a request its round. sendTime is the caller's, or zero.
+func (p *prober) mayUseLease(arrival freshness.Instant, sendTime int64) bool {
+	return int64(arrival.Monotonic) < p.leaseEndTime.Load() && (sendTime != 0 || p.gateway.options.TrustOwnClock)
+}
+
+// park is barrier.Barrier.Park for a request with checkCount checks.
+func (p *prober) park(arrival freshness.Instant, checkCount int, waiter barrier.Waiter) bool {
+	// A waiter may be answered before Park returns.
+	p.gateway.metrics.waitingChecks.Add(float64(checkCount))
+	return p.barrier.Park(arrival.Monotonic, waiter)
 }

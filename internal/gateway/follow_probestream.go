@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -12,36 +16,96 @@ import (
 // probeStream is a session's ProbeLogs call. It is always open, because a failover leaves no time for a handshake.
 type probeStream struct {
 	session *session
-	// answerLocally replaces the call if the store is in this process.
-	answerLocally func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
+	prober  *prober
 	// call is nil while there is none.
-	call atomic.Pointer[nodepb.ShardService_ProbeLogsClient]
-	// incarnations are the last that the current call has delivered. Only the receiver of its responses uses them.
-	incarnations map[uint64]uint64
+	call atomic.Pointer[probeCall]
 }
+
+// probeCall is one ProbeLogs call, or its equivalent for the store in this process.
+type probeCall struct {
+	link       *freshness.Link
+	isWritable func() bool
+	send       func(*nodepb.LogProbeRequest)
+	// keepsProbes is set once the store has returned a round number. An older version needs every probe in every request.
+	keepsProbes atomic.Bool
+	// hasMissedRound is set if the last round was not sent on this call.
+	hasMissedRound atomic.Bool
+	// probeCounts has the number of probes of each unanswered request, until keepsProbes is set.
+	probeCounts chan int
+
+	// The remaining fields belong to the sender of rounds. unsent is a subset of probes, and both are keyed by shard.
+	round          uint64
+	probes, unsent map[uint32]*nodepb.LogProbe
+}
+
+// maxFullRequests bounds the unanswered requests that carry every probe.
+const maxFullRequests = 256
 
 func newProbeStream(owner *session) *probeStream {
-	created := &probeStream{session: owner}
-	if local := owner.gateway.options.LocalStore; local != nil && local.ID() == owner.storeID {
-		created.answerLocally = local.NewProbeResponder()
-	}
-	return created
+	return &probeStream{session: owner, prober: &owner.gateway.prober}
 }
 
-func (p *probeStream) isLocal() bool { return p.answerLocally != nil }
+func (p *probeStream) isLocal() bool {
+	local := p.session.gateway.options.LocalStore
+	return local != nil && local.ID() == p.session.storeID
+}
 
-// send drops the probes if the store cannot take them at once. Only the prober calls it.
-func (p *probeStream) send(request *nodepb.LogProbeRequest) {
-	if p.isLocal() {
-		_ = p.handleResponse(p.answerLocally(request)) // The replies name the shards of the request.
-	} else if call := p.call.Load(); call != nil && transport.IsWritable((*call).Context()) {
-		_ = (*call).Send(request) // A failed send ends the call, which the receiver notices.
+// GetAnsweredTime implements barrier.Voter.
+func (p *probeStream) GetAnsweredTime() time.Duration {
+	if call := p.call.Load(); call != nil {
+		return call.link.GetAnsweredTime()
 	}
+	return 0
+}
+
+func (p *probeStream) replaceProbe(probe *nodepb.LogProbe) {
+	if call := p.call.Load(); call != nil {
+		call.probes[probe.GetShard()], call.unsent[probe.GetShard()] = probe, probe
+	}
+}
+
+// sendRound returns false if the store has no probe, or cannot take the round at once.
+func (p *probeStream) sendRound(now time.Duration) bool {
+	call := p.call.Load()
+	if call == nil || len(call.probes) == 0 {
+		return false
+	}
+	keepsProbes := call.keepsProbes.Load()
+	isStarted := call.isWritable() && (keepsProbes || len(call.probeCounts) < maxFullRequests) && call.link.StartRound(now)
+	if call.hasMissedRound.Store(!isStarted); !isStarted {
+		return false
+	}
+	probes := call.unsent
+	if !keepsProbes {
+		probes = call.probes
+		call.probeCounts <- len(probes)
+	}
+	call.round++
+	request := &nodepb.LogProbeRequest{Round: call.round, Probes: slices.Collect(maps.Values(probes))}
+	clear(call.unsent)
+	call.send(request)
+	return true
+}
+
+func (p *probeStream) openCall(call *probeCall) {
+	call.link, call.probeCounts = p.prober.links.Open(p.session.storeID), make(chan int, maxFullRequests)
+	call.probes, call.unsent = make(map[uint32]*nodepb.LogProbe), make(map[uint32]*nodepb.LogProbe)
+	p.call.Store(call)
+	p.prober.replaceAllProbes()
 }
 
 // run keeps a call open until ctx ends.
 func (p *probeStream) run(ctx context.Context) {
-	for !p.isLocal() {
+	defer p.prober.links.Remove(p.session.storeID)
+	if p.isLocal() {
+		call, answer := &probeCall{isWritable: func() bool { return true }}, p.session.gateway.options.LocalStore.NewProbeResponder()
+		// The replies name only shards that the call has probed, so the response is valid.
+		call.send = func(request *nodepb.LogProbeRequest) { _ = p.handleResponse(call, answer(request)) }
+		p.openCall(call)
+		<-ctx.Done()
+		return
+	}
+	for {
 		_ = p.receiveResponses(ctx) // The session reports an unreachable store.
 		select {
 		case <-ctx.Done():
@@ -58,17 +122,21 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call, err := client.ProbeLogs(ctx, transport.DirectStream)
+	stream, err := client.ProbeLogs(ctx, transport.DirectStream)
 	if err != nil {
 		return err
 	}
-	p.incarnations = nil
-	p.call.Store(&call)
+	call := &probeCall{
+		isWritable: func() bool { return transport.IsWritable(stream.Context()) },
+		// A failed send ends the call, which the receiver notices.
+		send: func(request *nodepb.LogProbeRequest) { _ = stream.Send(request) },
+	}
+	p.openCall(call)
 	defer p.call.Store(nil)
 	for {
-		response, err := call.Recv()
+		response, err := stream.Recv()
 		if err == nil {
-			err = p.handleResponse(response)
+			err = p.handleResponse(call, response)
 		}
 		if err != nil {
 			return err
@@ -76,14 +144,33 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 	}
 }
 
-func (p *probeStream) handleResponse(response *nodepb.LogProbeResponse) error {
-	if known := response.GetKnownIncarnations(); len(known) > 0 {
-		p.incarnations = known
+func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeResponse) (err error) {
+	source, replies := p.session, response.GetReplies()
+	// A store that does not know the majority's time refuses every probe. An older version still sends a time.
+	if response.GetRound() != 0 || slices.ContainsFunc(replies, func(reply *nodepb.ProbeReply) bool { return len(reply.GetVoters()) > 0 }) {
+		p.prober.observeTime(source.boundMessageTime(source.gateway.readClocks(), response.GetWallTime()))
 	}
-	source := p.session
-	messageTime := source.boundMessageTime(source.gateway.readClocks(), response.GetWallTime())
-	return dispatchByShard(source.gateway, response.GetReplies(), func(target *shard, reply *nodepb.ProbeReply) error {
-		target.receiveProbeReply(source, reply, messageTime)
-		return nil
+	isExpected := call.link.ReceiveResponse(response.GetKnownIncarnations(), func() bool {
+		err = dispatchByShard(source.gateway, replies, func(target *shard, reply *nodepb.ProbeReply) error {
+			target.receiveProbeReply(call.link, reply)
+			return nil
+		})
+		return err == nil && call.isComplete(response)
 	})
+	if !isExpected {
+		return errors.New("store sent more responses to probes than it got requests")
+	}
+	if hadWaitingShard := p.prober.observeResponse(); call.hasMissedRound.Load() && (hadWaitingShard || p.prober.barrier.HasWaiters()) {
+		p.prober.barrier.RequestNext()
+	}
+	return err
+}
+
+// isComplete reports whether the response has every reply that has changed. It must be called once for each response.
+func (c *probeCall) isComplete(response *nodepb.LogProbeResponse) bool {
+	if response.GetRound() != 0 {
+		c.keepsProbes.Store(true)
+		return true
+	}
+	return !c.keepsProbes.Load() && len(response.GetReplies()) == <-c.probeCounts
 }

@@ -152,15 +152,23 @@ func (s *shard) updateHolder(update func()) bool {
 	if current == nil {
 		return false
 	}
-	neededRequest, neededProbe := current.NeedsRequest(), current.NeedsProbe()
+	neededRequest := current.NeedsRequest()
 	update()
 	if !neededRequest && current.NeedsRequest() {
 		s.scheduleMessage()
 	}
-	if !neededProbe && current.NeedsProbe() {
-		s.prober.schedule(s)
+	if current.NeedsProbe() {
+		s.replaceProbe(current)
 	}
+	s.prober.waiting.update(s.number, current.AwaitsRound())
 	return true
+}
+
+// replaceProbe makes the next round carry a new probe. It requires s.mutex.
+func (s *shard) replaceProbe(current *holder) {
+	if s.prober.outdated.update(s.number, true); current.AwaitsRound() {
+		s.prober.barrier.RequestNext()
+	}
 }
 
 // updateHolderForCaller is updateHolder for a caller's request. Those queue at a lock of their own, so a message from a store
@@ -174,7 +182,9 @@ func (s *shard) updateHolderForCaller(update func()) bool {
 // tick drives the holder's timeouts and renewals, and reports readiness.
 func (s *shard) tick(now freshness.Instant) (isReady bool) {
 	s.updateHolder(func() {
-		s.holder.Tick(now)
+		if s.holder.Tick(now); s.holder.NeedsRound(now) {
+			s.prober.barrier.Request(now.Monotonic)
+		}
 		isReady = s.holder.IsReady(now)
 		if leader := s.leader.Load(); leader != nil && s.holder.IsCutOff(now) {
 			leader.abandonCalls()
@@ -198,11 +208,15 @@ func (s *shard) findLeader(now freshness.Instant) (found *routing.Route, leaderF
 	return found, s.leaderFound, s.holder != nil && s.holder.IsCutOff(now)
 }
 
-// observeTime keeps a later bound for a while, so that the replies of one probe cannot hide each other's.
 func (s *shard) observeTime(messageTime clock.Interval) {
-	if messageTime.Latest >= s.messageTime.Latest || time.Duration(messageTime.Earliest-s.messageTime.Earliest).Abs() > clock.MaxSkew {
+	if replacesMessageTime(messageTime, s.messageTime) {
 		s.messageTime = messageTime
 	}
+}
+
+// replacesMessageTime keeps a later bound for a while, so that the responses to one round cannot hide each other's.
+func replacesMessageTime(next, previous clock.Interval) bool {
+	return next.Latest >= previous.Latest || time.Duration(next.Earliest-previous.Earliest).Abs() > clock.MaxSkew
 }
 
 // boundTime is boundTimeLocked under the shard's lock.
@@ -214,7 +228,14 @@ func (s *shard) boundTime(arrival clock.Interval) clock.Interval {
 
 // boundTimeLocked returns the time that decides expiry for a query: the later of its arrival and the last message.
 func (s *shard) boundTimeLocked(arrival clock.Interval) clock.Interval {
-	return clock.Interval{Earliest: max(arrival.Earliest, s.messageTime.Earliest), Latest: max(arrival.Latest, s.messageTime.Latest)}
+	if responseTime := s.prober.responseTime.Load(); responseTime != nil {
+		arrival = selectLaterBounds(arrival, *responseTime)
+	}
+	return selectLaterBounds(arrival, s.messageTime)
+}
+
+func selectLaterBounds(a, b clock.Interval) clock.Interval {
+	return clock.Interval{Earliest: max(a.Earliest, b.Earliest), Latest: max(a.Latest, b.Latest)}
 }
 
 // tryAnswer is freshness.Holder.TryAnswer under the shard's lock.
@@ -240,8 +261,19 @@ func (s *shard) submit(principal string, arrival freshness.Instant, sendTime int
 		return
 	}
 	submitted = &countedQuery{query: submitted, shard: s, principal: principal}
-	if !s.updateHolderForCaller(func() { s.holder.Submit(arrival, sendTime, submitted) }) {
+	if !s.updateHolderForCaller(func() { s.submitLocked(arrival, sendTime, submitted) }) {
 		submitted.Refuse()
+	}
+}
+
+func (s *shard) submitLocked(arrival freshness.Instant, sendTime int64, submitted query) {
+	// A response that Submit does not see must find the shard in this set.
+	s.prober.waiting.update(s.number, true)
+	if s.holder.Submit(arrival, sendTime, submitted); !s.holder.AwaitsRound() {
+		return
+	}
+	if s.prober.barrier.Request(arrival.Monotonic); s.prober.barrier.IsFailing() {
+		s.holder.RequestGrant(arrival)
 	}
 }
 
@@ -250,11 +282,6 @@ func (s *shard) submitBarrier(arrival freshness.Instant, submitted query) {
 	if !s.updateHolderForCaller(func() { s.holder.SubmitBarrier(arrival, submitted) }) {
 		submitted.Refuse()
 	}
-}
-
-// prefetchProof is freshness.Holder.PrefetchProof under the shard's lock.
-func (s *shard) prefetchProof(arrival freshness.Instant, sendTime int64) {
-	s.updateHolderForCaller(func() { s.holder.PrefetchProof(arrival, sendTime) })
 }
 
 // awaitRelease is freshness.Holder.AwaitRelease under the shard's lock.

@@ -82,10 +82,11 @@ type Gateway struct {
 	workloads *workload.Service
 	prober    prober
 
-	metrics     *metrics
-	health      *healthPublisher
-	readiness   readiness.Tracker
-	accessCache accessCache
+	metrics      *metrics
+	health       *healthPublisher
+	readiness    readiness.Tracker
+	accessCache  accessCache
+	checkLatency latencyHistogram
 	// digestScanSlot has an element while a digestPass scans an index.
 	digestScanSlot chan struct{}
 }
@@ -101,12 +102,13 @@ func New(options Options) *Gateway {
 	gateway := &Gateway{
 		router:         router{options: options, stopped: make(chan struct{})},
 		health:         newHealthPublisher(),
-		prober:         prober{signal: make(chan struct{}, 1)},
+		checkLatency:   newLatencyHistogram(options),
 		admission:      admission{Controller: admit.NewController(), checks: overload.NewPacer()},
 		digestScanSlot: make(chan struct{}, 1),
 	}
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
+	gateway.prober.gateway = gateway
 	gateway.metrics = newMetrics(gateway)
 	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
 	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
@@ -156,7 +158,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	var loaders, sessions sync.WaitGroup
 	loaders.Go(func() { g.admission.CPU.Run(ctx, g.admission.checks.ObserveDelay) })
 	loaders.Go(func() { g.admission.checks.Run(ctx) })
-	loaders.Go(func() { g.prober.run(ctx, &g.router) })
+	loaders.Go(func() { g.prober.run(ctx) })
 	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
@@ -219,6 +221,7 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 		}
 	}
 	g.sessions.Store(&next)
+	g.prober.observeTopology(current)
 	for storeID, removed := range previous {
 		if next[storeID] == nil {
 			removed.cancel()
@@ -228,6 +231,7 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 
 func (g *Gateway) tick() {
 	now := g.readClocks()
+	g.prober.tick(now)
 	g.writer.Tick()
 	g.releaseRevokedLists()
 

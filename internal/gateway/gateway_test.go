@@ -9,6 +9,6 @@ import (
 func buildGateway() *Gateway {
 	clocks := new(clock.Clock)
 	g := New(Options{Clock: clocks, MajorityTime: clock.NewMajority(clocks), Topology: topology.NewCache()})
-	g.shards.Store(&[]*shard{newShard(0, new(prober))})
+	g.shards.Store(&[]*shard{newShard(0, &g.prober)})
 	return g
 }

@@ -49,7 +49,7 @@ func newMetrics(gateway *Gateway) *metrics {
 
 	checks := factory.NewCounterVec(prometheus.CounterOpts(describe("checks_total", "Checks by result.")), []string{"result"})
 	created := &metrics{
-		waitingChecks: factory.NewCounter(prometheus.CounterOpts(describe("waiting_checks_total", "Checks that waited for a grant or a release."))),
+		waitingChecks: factory.NewCounter(prometheus.CounterOpts(describe("waiting_checks_total", "Waits of checks: for a round of probes, and at a shard for a grant or a release."))),
 		snapshotLoads: factory.NewCounter(prometheus.CounterOpts(describe("snapshot_loads_total", "Shard snapshots loaded into the index."))),
 		refusedRequests: factory.NewCounterVec(prometheus.CounterOpts(describe("refused_requests_total", "Requests refused as overloaded, by class.")),
 			[]string{"class"}),

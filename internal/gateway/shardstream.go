@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/clock"
@@ -75,6 +76,9 @@ func (s *shard) receiveGrant(source *session, message *nodepb.Grant, messageTime
 			return
 		}
 		s.observeTime(messageTime)
+		if duration := message.GetLeaseDuration(); duration > 0 {
+			s.prober.leaseEndTime.Store(source.lastMessageTime.Load() + duration)
+		}
 		s.holder.ReceiveGrant(freshness.Grant{
 			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetRequestNumber(),
 			Sequence: message.GetSequence(), LeaseDuration: time.Duration(message.GetLeaseDuration()),
@@ -83,37 +87,39 @@ func (s *shard) receiveGrant(source *session, message *nodepb.Grant, messageTime
 }
 
 // receiveProbeReply treats a reply that it cannot decode as a refusal.
-func (s *shard) receiveProbeReply(source *session, message *nodepb.ProbeReply, messageTime clock.Interval) {
-	changes, err := decodeChanges(message.GetChanges())
+func (s *shard) receiveProbeReply(link *freshness.Link, message *nodepb.ProbeReply) {
+	reply := freshness.ProbeReply[*index.Change]{
+		Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(),
+		IsRefused: len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
+		LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), After: message.GetAfterSequence(),
+		ReleasedFloor: message.GetReleasedFloor(),
+	}
 	s.updateHolder(func() {
-		// A store that refuses may not know the majority's time yet.
-		if len(message.GetVoters()) > 0 {
-			s.observeTime(messageTime)
-			s.voters, s.outgoingVoters = message.GetVoters(), message.GetOutgoingVoters()
+		// The stream or another voter has usually delivered the changes.
+		if !s.holder.HasLogThrough(reply.LastTerm, reply.LastSequence) {
+			var err error
+			reply.Changes, err = decodeChanges(message.GetChanges())
+			reply.IsRefused = reply.IsRefused || err != nil
 		}
-		s.holder.ReceiveProbeReply(freshness.ProbeReply[*index.Change]{
-			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(), Voter: source.storeID,
-			IsRefused: err != nil || len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
-			LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), After: message.GetAfterSequence(), Changes: changes,
-			ReleasedFloor: message.GetReleasedFloor(), Incarnations: source.probes.incarnations,
-		})
+		if !reply.IsRefused && (!slices.Equal(s.voters, reply.Voters) || !slices.Equal(s.outgoingVoters, reply.OutgoingVoters)) {
+			s.voters, s.outgoingVoters = reply.Voters, reply.OutgoingVoters
+			s.replaceProbe(s.holder)
+		}
+		s.holder.ReceiveProbeReply(link, reply)
 	})
 }
 
-// createProbe returns nil unless a probe is due. It reads the clocks under the lock, so that the probe also counts for every
-// query whose PrefetchProof it has consumed. It appends the stores that it knows as voters to storeIDs.
-func (s *shard) createProbe(clocks *router, storeIDs *[]uint64) (message *nodepb.LogProbe) {
+// createProbe returns nil if no snapshot is loaded. It appends the stores that it knows as voters to storeIDs.
+func (s *shard) createProbe(storeIDs *[]uint64) (message *nodepb.LogProbe) {
 	s.updateHolder(func() {
-		if s.holder.NeedsProbe() {
-			*storeIDs = append(append(*storeIDs, s.voters...), s.outgoingVoters...)
-			if leader := s.leader.Load(); leader != nil {
-				*storeIDs = append(*storeIDs, leader.session.storeID)
-			}
-			probe := s.holder.CreateProbe(clocks.readClocks())
-			message = &nodepb.LogProbe{
-				Shard: s.number, HolderId: uint64(probe.Holder), Number: probe.Number,
-				BaseSequence: probe.Base.Sequence, BaseHash: probe.Base.Hash, Term: probe.Term, ReceivedSequence: probe.Received,
-			}
+		*storeIDs = append(append(*storeIDs, s.voters...), s.outgoingVoters...)
+		if leader := s.leader.Load(); leader != nil {
+			*storeIDs = append(*storeIDs, leader.session.storeID)
+		}
+		probe := s.holder.CreateProbe()
+		message = &nodepb.LogProbe{
+			Shard: s.number, HolderId: uint64(probe.Holder), Number: probe.Number,
+			BaseSequence: probe.Base.Sequence, BaseHash: probe.Base.Hash, Term: probe.Term, ReceivedSequence: probe.Received,
 		}
 	})
 	return message

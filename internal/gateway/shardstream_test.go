@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
@@ -33,7 +32,7 @@ func (q *baseRecordingQuery) Answer(uint64) {
 func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 	const holderID, lastSequence = 7, 2
 	g := buildGateway()
-	target, leader, laggingVoter := g.getShards()[0], newSession(g, 1, "a"), newSession(g, 2, "b")
+	target, leader, laggingVoter := g.getShards()[0], newSession(g, 1, "a"), g.prober.links.Open(2)
 	require.NoError(t, target.install(index.New(1), holderID, new(logentry.Position)))
 	t.Cleanup(target.unload)
 	announceTerm := func(term uint64) []*nodepb.Leadership { return []*nodepb.Leadership{{Term: term, Leading: true}} }
@@ -49,7 +48,10 @@ func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 	target.submit("", freshness.Instant{Monotonic: time.Millisecond}, 0, waiting)
 	grants := subscribeAndBuildGrant(2 * time.Millisecond)
 	// These entries of term 1 never commit. Term 2 has replaced them, and released its own.
-	target.receiveProbeReply(laggingVoter, &nodepb.ProbeReply{HolderId: holderID, Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: lastSequence}, clock.Interval{})
+	target.receiveProbeReply(laggingVoter, &nodepb.ProbeReply{
+		HolderId: holderID, Number: target.createProbe(new([]uint64)).GetNumber(), Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: lastSequence,
+	})
+	require.True(t, target.holder.HasLogThrough(1, lastSequence))
 	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: announceTerm(3), Grants: grants}))
 	require.Empty(t, waiting.answeredBases)
 

@@ -43,7 +43,12 @@ type lease struct {
 // NeedsRequest reports whether CreateRequest is due, for a waiting query or as a renewal.
 func (h *Holder[Change]) NeedsRequest() bool {
 	g := &h.grants
-	return !h.isClosed && g.isDue && (len(g.outstanding) == 0 || h.isSpaced(g.outstanding[0], g.last))
+	return !h.isClosed && g.isDue && (len(g.outstanding) == 0 || isSpaced(h.latestTime, g.outstanding[0].sendTime.Monotonic, g.last.sendTime.Monotonic))
+}
+
+// RequestGrant makes a grant request due for a query that arrived then, unless a later one was sent. The caller's rounds are failing.
+func (h *Holder[Change]) RequestGrant(arrival Instant) {
+	h.grants.isDue = h.grants.isDue || h.grants.last.sendTime.Monotonic <= arrival.Monotonic
 }
 
 // RenewEarly makes the renewal due that Tick would make due within lookahead. The caller has a message for the leader anyway.

@@ -9,9 +9,9 @@ const (
 	// cutOffTimeout is how long requests may go unanswered before queries are refused without
 	// waiting. It outlasts an election, and lets a minority refuse within one second.
 	cutOffTimeout = 850 * time.Millisecond
-	// maxOutstandingRequests bounds the grant requests, and the probes, that can still be matched with a reply.
+	// maxOutstandingRequests bounds the grant requests, and the rounds of a link, that can still be matched with a reply.
 	maxOutstandingRequests = 1024
-	// Once the oldest unanswered grant request, or probe, is older than unspacedAge, the next follows the last one after a
+	// Once the oldest unanswered grant request, or round of a link, is older than unspacedAge, the next follows the last one after a
 	// spacingDivisor-th of the excess, or after maxSpacing. Their rate then falls as their latency rises. See journal/probe-stream.md.
 	unspacedAge    = 4 * time.Millisecond
 	spacingDivisor = 8
@@ -50,8 +50,8 @@ type Holder[Change any] struct {
 	changes               pendingChanges[Change]
 	term, received, known uint64
 
-	// lastNumber is that of the last grant request or probe.
-	lastNumber uint64
+	// lastNumber is that of the last grant request.
+	lastNumber, lastProbeNumber uint64
 	// latestTime is the latest monotonic time of a query, request or tick.
 	latestTime time.Duration
 	grants     grantState
@@ -62,7 +62,7 @@ type Holder[Change any] struct {
 	isClosed    bool
 }
 
-// sentRequest is a grant request or a probe.
+// sentRequest is a grant request.
 type sentRequest struct {
 	number      uint64
 	sendTime    Instant
@@ -82,6 +82,7 @@ func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, 
 		received:         snapshot.Sequence,
 		known:            snapshot.Sequence,
 		grants:           grantState{unansweredSince: Never, isDue: true, renewalInterval: maxRenewalInterval},
+		probes:           probeState[Change]{isDue: true},
 	}
 }
 
@@ -113,8 +114,7 @@ func (h *Holder[Change]) Subscribe(term uint64) bool {
 	h.term, h.received, h.known, h.changes = term, h.base.Sequence, h.base.Sequence, newPendingChanges(h.changes.table)
 	h.grants.lease, h.grants.nextLease = lease{}, lease{}
 	h.grants.outstanding, h.grants.isDue = nil, true
-	h.probes.outstanding, h.probes.completed = nil, nil
-	h.probes.leaderNumber = 0
+	h.probes = probeState[Change]{isDue: true, firstNumber: h.lastProbeNumber + 1}
 	for _, kind := range []waiterKind{awaitsAnyProof, awaitsGrant} {
 		h.removeWaiters(kind, func(*waiterBounds) bool { return true }, func(candidate *waiter[Change]) bool {
 			// A floor stays right, since what it covers is committed. The next grant lowers one that is too high.
@@ -122,7 +122,6 @@ func (h *Holder[Change]) Subscribe(term uint64) bool {
 			return false
 		})
 	}
-	h.probes.isDue = h.probes.isDue || len(h.waiters[awaitsAnyProof].groups) > 0
 	return true
 }
 
@@ -153,9 +152,9 @@ func (h *Holder[Change]) extendLog(changes []SequencedChange[Change], through ui
 	h.known = max(h.known, through)
 }
 
-// isSpaced reports whether another request may follow the unanswered ones from oldest to newest.
-func (h *Holder[Change]) isSpaced(oldest, newest sentRequest) bool {
-	return h.latestTime-newest.sendTime.Monotonic >= min((h.latestTime-oldest.sendTime.Monotonic-unspacedAge)/spacingDivisor, maxSpacing)
+// isSpaced reports whether another request may follow the unanswered ones that were sent from oldest to newest.
+func isSpaced(now, oldest, newest time.Duration) bool {
+	return now-newest >= min((now-oldest-unspacedAge)/spacingDivisor, maxSpacing)
 }
 
 func (h *Holder[Change]) observeTime(now Instant) { h.latestTime = max(h.latestTime, now.Monotonic) }
@@ -168,12 +167,12 @@ func (h *Holder[Change]) createSentRequest(now Instant) sentRequest {
 }
 
 // appendOutstanding drops the oldest request beyond maxOutstandingRequests.
-func appendOutstanding[Request any](outstanding []Request, request Request) []Request {
+func appendOutstanding(outstanding []sentRequest, request sentRequest) []sentRequest {
 	return append(outstanding[max(len(outstanding)+1-maxOutstandingRequests, 0):], request)
 }
 
 // Tick refuses the queries that have timed out or are cut off, and makes the requests due that time alone requires:
-// a renewal, a grant for queries that still wait, and probes while the leader is silent.
+// a renewal, a grant for queries that still wait, and a probe with the present base.
 func (h *Holder[Change]) Tick(now Instant) {
 	for kind := range waiterKindCount {
 		if h.isUnreachable(now, kind) {
@@ -191,8 +190,7 @@ func (h *Holder[Change]) Tick(now Instant) {
 		// The cut-off timeout starts even if the request cannot be sent.
 		g.unansweredSince = min(g.unansweredSince, now.Monotonic)
 	}
-	h.probes.isDue = h.probes.isDue || h.isGrantOverdue(now, maxRenewalInterval)
-	h.probes.tick()
+	h.probes.isDue = h.probes.isDue || h.probes.base != h.base
 }
 
 // IsCutOff reports whether the holder has been without a leader for longer than an election takes.
@@ -200,7 +198,7 @@ func (h *Holder[Change]) IsCutOff(now Instant) bool { return h.isGrantOverdue(no
 
 // isUnreachable reports whether the stores that a query of this kind needs have stopped answering.
 func (h *Holder[Change]) isUnreachable(now Instant, kind waiterKind) bool {
-	return h.IsCutOff(now) && (kind != awaitsAnyProof || now.Monotonic-h.probes.completedSendTime > cutOffTimeout)
+	return h.IsCutOff(now) && (kind != awaitsAnyProof || h.probes.findQuorum(now.Monotonic-cutOffTimeout) == 0)
 }
 
 // IsReady reports whether the holder has caught up with a grant and is not cut off.

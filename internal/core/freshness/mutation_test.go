@@ -47,31 +47,45 @@ var mutants = []mutant{
 	{"rule 12, lease kept without the pending changes", "holder.go", "	h.grants.lease, h.grants.nextLease = lease{}, lease{}\n", ""},
 	{"rule 12, earlier acknowledgements forgotten", "grant.go", "max(grant.Sequence, g.acknowledged)", "grant.Sequence"},
 	{"rule 12, grant of an earlier subscription accepted", "holder.go", "h.grants.outstanding, h.grants.isDue = nil, true", "h.grants.isDue = true"},
-	{"rule 12, probe of an earlier subscription accepted", "holder.go", "h.probes.outstanding, h.probes.completed = nil, nil", ""},
-	{"rule 13, probe sent before the arrival", "probe.go", "round.number < candidate.firstRequest || ", ""},
-	{"rule 13, reply for another process accepted", "probe.go", "reply.Holder != h.id {", "false {"},
+	{"rule 12, reply to an earlier subscription accepted", "probe.go", " && reply.Number >= h.probes.firstNumber", ""},
+	{"rule 12, reports of an earlier subscription kept", "holder.go", "{isDue: true, firstNumber:", "{reports: h.probes.reports, isDue: true, firstNumber:"},
+	{"rule 13, round sent before the arrival", "link.go", "l.GetAnsweredTime() > arrival", "l.GetAnsweredTime() > arrival-20*time.Millisecond"},
+	{"rule 13, reply for another process accepted", "probe.go", " && reply.Holder == h.id", ""},
 	{"rule 13, report after a gap added to the log", "probe.go", "reply.After <= h.known {", "true {"},
-	{"rule 13, report of another term added to the log", "probe.go", "!reply.IsRefused && reply.LastTerm == h.term {", "!reply.IsRefused {"},
-	{"rule 13, unknown part of a log ignored", "probe.go", " && round.through != round.floor && round.through <= h.known", ""},
-	{"rule 13, one reply suffices", "probe.go", "count > len(voters)/2", "count > 0"},
+	{"rule 13, report of another term added to the log", "probe.go", "if reply.LastTerm == h.term && reply.After", "if reply.After"},
+	{"rule 13, unknown part of a log ignored", "probe.go", " && found.through != found.floor && found.through <= h.known", ""},
+	{"rule 13, one reply suffices", "probe.go", "s.count() > len(voters)/2", "s.count() > 0"},
 	{"rule 13, reported changes ignored", "probe.go", "h.base.Sequence, noFloor)", "noFloor, noFloor)"},
 	// The first condition alone only saves work. Without it, every round depends on the test of the pending changes.
 	{
 		"rule 13, pending changes ignored", "probe.go",
-		"round.through != round.floor && round.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {\n" +
-			"\tkeys := candidate.query.Read()\n\tcandidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) != 0",
-		"round.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {\n" +
+		"found.through != found.floor && found.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], found proof) bool {\n" +
+			"\tkeys := candidate.query.Read()\n\tcandidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, found.through) != 0",
+		"found.through <= h.known\n}\n\nfunc (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], found proof) bool {\n" +
 			"\tkeys := candidate.query.Read()\n\tcandidate.isBlockedByReport = false",
 	},
 	{"rule 13, another term's entries omitted", "protocol.go", "if lastTerm == p.Term {", "if true {"},
-	{"rule 13, floor from a later term", "probe.go", "if reply.LastTerm > h.term {", "if false {"},
+	{"rule 13, floor from a later term", "probe.go", "if counted.LastTerm > h.term {", "if false {"},
 	{"rule 16, witnessed lease is no confirmation", "grant.go", "h.witness.ConfirmTerm()", "h.witness.ReadTerm()"},
 	{"rule 16, witnessed lease accepted after an election", "grant.go", "term != 0 && term <= h.term", "term != 0"},
-	{"rule 17, leader's floor without another", "query.go", "candidate.floor != noFloor && candidate.firstRequest <= h.probes.leaderNumber", "candidate.firstRequest <= h.probes.leaderNumber"},
-	{"rule 17, leader's floor from before the arrival", "query.go", "candidate.firstRequest <= h.probes.leaderNumber", "h.probes.leaderNumber > 0 && candidate.kind != awaitsRelease"},
-	{"rule 17, earlier leader's floor kept", "holder.go", "	h.probes.leaderNumber = 0\n", ""},
+	{"rule 17, leader's floor without another", "query.go", "candidate.floor != noFloor && h.probes.hasLeaderFloorSince", "h.probes.hasLeaderFloorSince"},
+	{"rule 17, leader's floor from before the arrival", "probe.go", " && p.leaderLink.hasAnsweredSince(arrival)", " && arrival != Never"},
+	{
+		"rule 17, earlier leader's floor kept", "holder.go", "{isDue: true, firstNumber:",
+		"{leaderLink: h.probes.leaderLink, leaderFloor: h.probes.leaderFloor, isDue: true, firstNumber:",
+	},
+	{"rule 17, floor of another term's leader", "probe.go", " && received.LastTerm == term", ""},
 	{"rule 17, floor of a witness that does not lead", "query.go", "floor != 0 && floor < candidate.blockedOn", "floor < candidate.blockedOn"},
 	{"rule 17, floor of a witness that led an earlier term", "query.go", "ReadReleasedFloor(h.term)", "ReadReleasedFloor(max(h.term, 1) - 1)"},
+	{"rule 19, response counted for the newest round", "link.go", "sendTime = l.unanswered[0]", "sendTime = l.unanswered[len(l.unanswered)-1]"},
+	{"rule 19, round counted before its replies", "link.go", "	if deliverReplies() {", "	if l.answeredTime.Store(int64(sendTime)); deliverReplies() {"},
+	{"rule 19, reply repeated after a refusal", "probe.go", "		h.probes.removeReport(link)\n", ""},
+	{"rule 19, leader's floor repeated after a refusal", "probe.go", "	p.forgetLeaderFloor(link)\n", ""},
+	{"rule 19, leader's floor repeated after a reply without one", "probe.go", "p.forgetLeaderFloor(received.link); ", ""},
+	{"rule 19, refusal not sent", "standingprobe.go", "isNew = !s.IsCurrent(LogState{})", "isNew = !s.isAnswered"},
+	{"rule 19, longer log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastIndex = s.answered.LastIndex; return s.isAnswered &&"},
+	{"rule 19, replaced log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastTerm = s.answered.LastTerm; return s.isAnswered &&"},
+	{"rule 19, release not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.ReleasedFloor = s.answered.ReleasedFloor; return s.isAnswered &&"},
 }
 
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires

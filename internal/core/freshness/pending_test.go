@@ -35,9 +35,8 @@ func listRowChanges(changeCount uint64) (changes []freshness.SequencedChange[cha
 
 // completeProbeRound sends a probe, and passes the holder reply as that of the only voter.
 func completeProbeRound(holder *freshness.Holder[change], reply freshness.ProbeReply[change]) {
-	probe := holder.CreateProbe(freshness.Instant{})
-	reply.Holder, reply.Number, reply.Voter, reply.Voters = probe.Holder, probe.Number, 1, []uint64{1}
-	holder.ReceiveProbeReply(reply)
+	reply.Voters = []uint64{1}
+	newScriptedVoters(holder).answerRound(voterReply{voter: 1, ProbeReply: reply})
 }
 
 func TestWorkOfAQueryDoesNotGrowWithThePendingChangesOfItsRow(t *testing.T) {

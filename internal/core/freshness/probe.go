@@ -1,175 +1,245 @@
 package freshness
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 )
 
 // An entry that was committed before a query arrived is in the log of some member of every majority. So once a
-// majority of the voters has answered a later probe, the query is current unless a change that they report, or that is
-// pending here, could alter it. That needs no leader and no clock.
+// majority of the voters has answered a later round, the query is current unless a change that they report, or that is
+// pending here, could alter it. That needs no leader and no synchronized clock.
 
-// probeState is what a holder has asked of the voters.
+// maxReports is the width of a reportSet, and several times the replicas of a shard.
+const maxReports = 64
+
+// reportSet has one bit for each index of probeState.reports.
+type reportSet uint64
+
+func (s reportSet) contains(index int) bool { return s&(1<<index) != 0 }
+
+func (s reportSet) count() int { return bits.OnesCount64(uint64(s)) }
+
+func (s reportSet) isMajorityOf(voters []uint64) bool { return s.count() > len(voters)/2 }
+
+// probeState is what a holder has asked of the voters, and what they have answered.
 type probeState[Change any] struct {
-	isDue       bool
-	lastNumber  uint64
-	outstanding []*probeRound[Change]
-	// completed is the newest round of this subscription that has reached a quorum, or nil.
-	completed         *probeRound[Change]
-	completedSendTime time.Duration
-	// isFailing is set from a refusal or a late reply until the next quorum. Queries then request a grant as well.
-	isFailing bool
-	// tickNumber is lastNumber at the last tick.
-	tickNumber uint64
-	// leaderFloor is the ReleasedFloor of Term's leader after the probe with leaderNumber, which is zero if there is none.
-	leaderNumber, leaderFloor uint64
+	isDue bool
+	// base is that of the last probe.
+	base Position
+	// firstNumber is the lowest number that a probe of this subscription can have.
+	firstNumber uint64
+	// reports has the last reply of each store, unless that was a refusal.
+	reports []report[Change]
+	// leaderLink is that of the report with leaderFloor, the ReleasedFloor of Term's leader. It is nil if there is none.
+	leaderLink  *Link
+	leaderFloor uint64
 }
 
-// probeRound is one probe and its replies.
-type probeRound[Change any] struct {
-	sentRequest
-	replies []ProbeReply[Change]
-
-	// The remaining fields describe the replies of a quorum. floor is noFloor if one of them has a later term.
-	floor uint64
-	// The logs that end in the holder's term end at or before through. changes has what the others have reported.
-	through uint64
-	changes changesByKey[Change]
+// report is a reply that holds for every round which its link has answered.
+type report[Change any] struct {
+	ProbeReply[Change]
+	link *Link
+	// otherChanges has the changes of a log that does not end in the holder's term.
+	otherChanges changesByKey[Change]
+	// peers and outgoingPeers are the reports of Voters and OutgoingVoters that name the same configuration (rule 14).
+	peers, outgoingPeers reportSet
 }
 
-func (p *probeState[Change]) tick() {
-	p.isFailing = p.isFailing || len(p.outstanding) > 0 && p.outstanding[0].number <= p.tickNumber
-	p.tickNumber = p.lastNumber
+// proof summarizes the reports that hold for a round after a query's arrival, which include a majority.
+type proof struct {
+	reports reportSet
+	// floor is noFloor if a log ends in a later term. Those that end in the holder's term end at or before through.
+	floor, through uint64
 }
 
-// NeedsProbe reports whether CreateProbe is due.
-func (h *Holder[Change]) NeedsProbe() bool {
-	p, count := &h.probes, len(h.probes.outstanding)
-	return !h.isClosed && p.isDue && (count == 0 || h.isSpaced(p.outstanding[0].sentRequest, p.outstanding[count-1].sentRequest))
+// NeedsProbe reports whether the next round should carry a new probe.
+func (h *Holder[Change]) NeedsProbe() bool { return !h.isClosed && h.probes.isDue }
+
+// AwaitsRound reports whether a query waits that ObserveRound may answer.
+func (h *Holder[Change]) AwaitsRound() bool { return len(h.waiters[awaitsAnyProof].groups) > 0 }
+
+// NeedsRound reports whether the caller should start a round at this tick. Rounds go on while the leader is silent, because
+// they show whether the holder is cut off.
+func (h *Holder[Change]) NeedsRound(now Instant) bool {
+	return h.AwaitsRound() || h.isGrantOverdue(now, maxRenewalInterval)
 }
 
-// CreateProbe returns the next probe, for all voters. The caller reads now before it sends the probe.
-func (h *Holder[Change]) CreateProbe(now Instant) Probe {
-	p, round := &h.probes, &probeRound[Change]{sentRequest: h.createSentRequest(now)}
-	p.outstanding, p.lastNumber, p.isDue = appendOutstanding(p.outstanding, round), round.number, false
-	return Probe{Holder: h.id, Number: round.number, Base: h.base, Term: h.term, Received: h.known}
+// CreateProbe returns a probe for all voters, which replaces the last one.
+func (h *Holder[Change]) CreateProbe() Probe {
+	h.lastProbeNumber++
+	h.probes.isDue, h.probes.base = false, h.base
+	return Probe{Holder: h.id, Number: h.lastProbeNumber, Base: h.base, Term: h.term, Received: h.known}
 }
 
-// ReceiveProbeReply consumes a voter's reply.
-func (h *Holder[Change]) ReceiveProbeReply(reply ProbeReply[Change]) {
-	if reply.Holder != h.id {
+// HasLogThrough reports whether ReceiveProbeReply would ignore the changes of a log with this end.
+func (h *Holder[Change]) HasLogThrough(lastTerm, lastSequence uint64) bool {
+	return lastTerm == h.term && lastSequence <= h.known
+}
+
+// ReceiveProbeReply consumes a reply during link.ReceiveResponse. A call of ObserveRound must follow that.
+func (h *Holder[Change]) ReceiveProbeReply(link *Link, reply ProbeReply[Change]) {
+	// Rule 12: a reply to an earlier probe omits changes that the holder has discarded.
+	isCounted := !reply.IsRefused && reply.Holder == h.id && reply.Number >= h.probes.firstNumber
+	if !isCounted {
+		h.probes.removeReport(link)
+		// The voter may have discarded the probe's base.
+		h.probes.isDue = h.probes.isDue || h.probes.base != h.base
 		return
 	}
-	p, known, hasProgress := &h.probes, h.known, false
-	if !reply.IsRefused && reply.LastTerm == h.term {
-		// Rule 13: a log that ends in the holder's term is a prefix of its leader's. The voter reports no part of it twice,
-		// so a reply counts here even if its round has ended.
-		if reply.After <= h.known {
-			h.extendLog(reply.Changes, reply.LastSequence)
-		}
-		if hasProgress = reply.ReleasedFloor != 0 && reply.Number > p.leaderNumber; hasProgress {
-			p.leaderNumber, p.leaderFloor = reply.Number, reply.ReleasedFloor
+	received := report[Change]{ProbeReply: reply, link: link}
+	received.Changes = nil
+	if reply.LastTerm != h.term {
+		received.otherChanges = make(changesByKey[Change])
+		for _, change := range reply.Changes {
+			received.otherChanges.addChange(h.changes.table, change)
 		}
 	}
-	if !h.countReply(reply) && !hasProgress && h.known == known {
-		return
+	// Rule 13: a log that ends in the holder's term is a prefix of its leader's.
+	if reply.LastTerm == h.term && reply.After <= h.known {
+		h.extendLog(reply.Changes, reply.LastSequence)
 	}
-	h.answerWaiters(awaitsAnyProof, h.hasNewProbeResult, h.tryAnyProof)
+	h.probes.putReport(received, h.term)
+}
+
+// removeReport removes the report of the link's store, which may have come from an earlier link.
+func (p *probeState[Change]) removeReport(link *Link) {
+	p.reports = slices.DeleteFunc(p.reports, func(old report[Change]) bool { return old.link.voter == link.voter })
+	p.groupReports()
+	p.forgetLeaderFloor(link)
+}
+
+func (p *probeState[Change]) forgetLeaderFloor(link *Link) {
+	if p.leaderLink == link {
+		p.leaderLink = nil
+	}
+}
+
+func (p *probeState[Change]) putReport(received report[Change], term uint64) {
+	index := slices.IndexFunc(p.reports, func(old report[Change]) bool { return old.link == received.link })
+	if index >= 0 && p.reports[index].hasConfigurationOf(&received) {
+		received.peers, received.outgoingPeers = p.reports[index].peers, p.reports[index].outgoingPeers
+		p.reports[index] = received
+	} else {
+		p.removeReport(received.link)
+		p.reports = append(p.reports[max(len(p.reports)+1-maxReports, 0):], received)
+		p.groupReports()
+	}
+	if p.forgetLeaderFloor(received.link); received.ReleasedFloor != 0 && received.LastTerm == term {
+		p.leaderLink, p.leaderFloor = received.link, received.ReleasedFloor
+	}
+}
+
+func (r *report[Change]) hasConfigurationOf(other *report[Change]) bool {
+	return slices.Equal(r.Voters, other.Voters) && slices.Equal(r.OutgoingVoters, other.OutgoingVoters)
+}
+
+func (p *probeState[Change]) groupReports() {
+	for index := range p.reports {
+		reference := &p.reports[index]
+		reference.peers, reference.outgoingPeers = p.selectPeers(reference, reference.Voters), p.selectPeers(reference, reference.OutgoingVoters)
+	}
+}
+
+func (p *probeState[Change]) selectPeers(reference *report[Change], voters []uint64) (peers reportSet) {
+	for index := range p.reports {
+		if other := &p.reports[index]; slices.Contains(voters, other.link.voter) && other.hasConfigurationOf(reference) {
+			peers |= 1 << index
+		}
+	}
+	return peers
+}
+
+// lacksVoter reports whether a voter has refused or not replied, so that the next round may prove nothing.
+func (p *probeState[Change]) lacksVoter() bool {
+	return len(p.reports) == 0 || p.reports[0].peers.count() < len(p.reports[0].Voters)
+}
+
+// findQuorum returns the reports that hold for a round after arrival, or none unless they include a majority.
+func (p *probeState[Change]) findQuorum(arrival time.Duration) (counted reportSet) {
+	for index := range p.reports {
+		if p.reports[index].link.hasAnsweredSince(arrival) {
+			counted |= 1 << index
+		}
+	}
+	// A response marks other links before it counts, so the marks are read last.
+	for index := range p.reports {
+		if p.reports[index].link.isSuperseded.Load() {
+			counted &^= 1 << index
+		}
+	}
+	for index := range p.reports {
+		r := &p.reports[index]
+		if (counted & r.peers).isMajorityOf(r.Voters) && (len(r.OutgoingVoters) == 0 || (counted & r.outgoingPeers).isMajorityOf(r.OutgoingVoters)) {
+			return counted
+		}
+	}
+	return 0
+}
+
+func (h *Holder[Change]) findProof(arrival time.Duration) (found proof, exists bool) {
+	found.reports = h.probes.findQuorum(arrival)
+	for index := range h.probes.reports {
+		if !found.reports.contains(index) {
+			continue
+		}
+		counted := &h.probes.reports[index]
+		found.floor = max(found.floor, counted.LastSequence)
+		// Rule 13: the stream of this term never delivers a later term's entries.
+		if counted.LastTerm > h.term {
+			found.floor = noFloor
+		}
+		if counted.LastTerm == h.term {
+			found.through = max(found.through, counted.LastSequence)
+		}
+	}
+	return found, found.reports != 0
+}
+
+// ObserveRound answers the queries that the responses so far have proven.
+func (h *Holder[Change]) ObserveRound() {
+	h.answerWaiters(awaitsAnyProof, h.hasNewProof, h.tryAnyProof)
 	h.answerWaiters(awaitsGrant, func(*waiterBounds) bool { return false }, h.tryRead)
 	h.grants.isDue = h.grants.isDue || h.hasGroup(awaitsAnyProof, func(bounds *waiterBounds) bool { return bounds.maxBlockedRequest > h.grants.last.number })
 }
 
-// hasNewProbeResult reports whether the replies so far may help a waiter that has not been tried with them.
-func (h *Holder[Change]) hasNewProbeResult(bounds *waiterBounds) bool {
-	round := h.probes.completed
-	return bounds.mayLowerFloor(h.probes.leaderNumber, h.probes.leaderFloor) ||
-		round != nil && (bounds.mayLowerFloor(round.number, round.floor) || bounds.minUncomparedRequest <= round.number && h.canUseReportedChanges(round))
+// hasNewProof reports whether the responses so far may help a waiter that has not been tried with them.
+func (h *Holder[Change]) hasNewProof(bounds *waiterBounds) bool {
+	if h.probes.hasLeaderFloorSince(bounds.minArrival) && bounds.maxFloor > h.probes.leaderFloor {
+		return true
+	}
+	if found, exists := h.findProof(bounds.minArrival); exists && bounds.maxFloor > found.floor {
+		return true
+	}
+	found, exists := h.findProof(bounds.minUncomparedArrival)
+	return exists && h.canUseReportedChanges(found)
 }
 
-// countReply reports whether the reply has completed its round.
-func (h *Holder[Change]) countReply(reply ProbeReply[Change]) bool {
-	p := &h.probes
-	index := slices.IndexFunc(p.outstanding, func(round *probeRound[Change]) bool { return round.number == reply.Number })
-	if index < 0 {
-		return false
-	}
-	if reply.IsRefused {
-		p.isFailing, h.grants.isDue = true, h.grants.isDue || h.waiterCount > 0
-		return false
-	}
-	round := p.outstanding[index]
-	round.replies = append(round.replies, reply)
-	if !round.hasMajority(reply, reply.Voters) || len(reply.OutgoingVoters) > 0 && !round.hasMajority(reply, reply.OutgoingVoters) {
-		return false
-	}
-	h.summarizeReplies(round)
-	clear(p.outstanding[:index+1])
-	p.outstanding, p.completed, p.completedSendTime, p.isFailing = p.outstanding[index+1:], round, round.sendTime.Monotonic, false
-	return true
+func (p *probeState[Change]) hasLeaderFloorSince(arrival time.Duration) bool {
+	return p.leaderLink != nil && p.leaderLink.hasAnsweredSince(arrival)
 }
 
-// hasMajority counts the replies that name the same configuration as reference (rule 14).
-func (r *probeRound[Change]) hasMajority(reference ProbeReply[Change], voters []uint64) bool {
-	count := 0
-	for _, voter := range voters {
-		if slices.ContainsFunc(r.replies, func(reply ProbeReply[Change]) bool {
-			return reply.Voter == voter && !r.isSuperseded(reply) && slices.Equal(reply.Voters, reference.Voters) && slices.Equal(reply.OutgoingVoters, reference.OutgoingVoters)
-		}) {
-			count++
-		}
-	}
-	return count > len(voters)/2
-}
-
-// isSuperseded reports whether another voter knows of a later process of the reply's store, whose log may be longer (rule 14).
-func (r *probeRound[Change]) isSuperseded(reply ProbeReply[Change]) bool {
-	own := reply.Incarnations[reply.Voter]
-	return own != 0 && slices.ContainsFunc(r.replies, func(other ProbeReply[Change]) bool { return other.Incarnations[reply.Voter] > own })
-}
-
-func (h *Holder[Change]) summarizeReplies(round *probeRound[Change]) {
-	for _, reply := range round.replies {
-		round.floor = max(round.floor, reply.LastSequence)
-		// Rule 13: the stream of this term never delivers a later term's entries.
-		if reply.LastTerm > h.term {
-			round.floor = noFloor
-		}
-		if reply.LastTerm == h.term {
-			round.through = max(round.through, reply.LastSequence)
-			continue
-		}
-		for _, change := range reply.Changes {
-			if round.changes == nil {
-				round.changes = make(changesByKey[Change])
-			}
-			round.changes.addChange(h.changes.table, change)
-		}
-	}
-	for _, changes := range round.changes {
-		slices.SortFunc(changes, func(a, b SequencedChange[Change]) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	}
-	round.replies = nil
-}
-
-// tryAnyProof is tryRead that also uses the completed round, if that was sent after the query's arrival.
+// tryAnyProof is tryRead that also uses the rounds that were sent after the query's arrival.
 func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
-	round := h.probes.completed
-	if round == nil || round.number < candidate.firstRequest || candidate.kind != awaitsAnyProof {
+	found, exists := h.findProof(candidate.arrival)
+	if !exists || candidate.kind != awaitsAnyProof {
 		return h.tryRead(candidate)
 	}
-	candidate.lowerFloor(round.floor)
+	candidate.lowerFloor(found.floor)
 	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
-	return h.tryRead(candidate) || !candidate.isBlockedByReport && h.canUseReportedChanges(round) && h.tryReportedChanges(candidate, round)
+	return h.tryRead(candidate) || !candidate.isBlockedByReport && h.canUseReportedChanges(found) && h.tryReportedChanges(candidate, found)
 }
 
-func (h *Holder[Change]) canUseReportedChanges(round *probeRound[Change]) bool {
-	return h.isSnapshotReleased() && round.through != round.floor && round.through <= h.known
+func (h *Holder[Change]) canUseReportedChanges(found proof) bool {
+	return h.isSnapshotReleased() && found.through != found.floor && found.through <= h.known
 }
 
-func (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], round *probeRound[Change]) bool {
+func (h *Holder[Change]) tryReportedChanges(candidate *waiter[Change], found proof) bool {
 	keys := candidate.query.Read()
-	candidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, round.through) != 0 ||
-		round.changes.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) != 0
+	candidate.isBlockedByReport = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, found.through) != 0
+	for index := 0; index < len(h.probes.reports) && !candidate.isBlockedByReport; index++ {
+		candidate.isBlockedByReport = found.reports.contains(index) &&
+			h.probes.reports[index].otherChanges.findBlockingSequence(candidate.query, keys, h.base.Sequence, noFloor) != 0
+	}
 	return !candidate.isBlockedByReport
 }

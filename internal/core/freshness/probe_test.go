@@ -17,118 +17,189 @@ func (*recordingQuery) IsAffectedBy(change) bool     { return false }
 func (q *recordingQuery) Answer(uint64)              { q.isAnswered = true }
 func (*recordingQuery) Refuse()                      {}
 
+// voterReply is a reply with what its response says about the store.
+type voterReply struct {
+	freshness.ProbeReply[change]
+	voter        uint64
+	incarnations map[uint64]uint64
+}
+
+// scriptedVoters sends a holder's rounds, and answers them as a test says.
+type scriptedVoters struct {
+	holder  *freshness.Holder[change]
+	linkSet freshness.LinkSet
+	links   map[uint64]*freshness.Link
+	probe   freshness.Probe
+	now     time.Duration
+}
+
+func newScriptedVoters(holder *freshness.Holder[change]) *scriptedVoters {
+	return &scriptedVoters{holder: holder, links: make(map[uint64]*freshness.Link), probe: holder.CreateProbe(), now: 1}
+}
+
+// answerRound sends one voter a round at s.now. Its response lists the reply, unless that has neither voters nor a refusal.
+func (s *scriptedVoters) answerRound(reply voterReply) {
+	if s.links[reply.voter] == nil {
+		s.links[reply.voter] = s.linkSet.Open(reply.voter)
+	}
+	link := s.links[reply.voter]
+	link.StartRound(s.now)
+	link.ReceiveResponse(reply.incarnations, func() bool {
+		if reply.Holder, reply.Number = s.probe.Holder, s.probe.Number; reply.IsRefused || len(reply.Voters) > 0 {
+			s.holder.ReceiveProbeReply(link, reply.ProbeReply)
+		}
+		return true
+	})
+	s.holder.ObserveRound()
+}
+
+// isAnsweredBy reports whether the replies answer a query that arrived before their round.
+func isAnsweredBy(replies []voterReply) bool {
+	holder, query := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), new(recordingQuery)
+	holder.Submit(freshness.Instant{}, 0, query)
+	voters := newScriptedVoters(holder)
+	for _, reply := range replies {
+		voters.answerRound(reply)
+	}
+	return query.isAnswered
+}
+
+func buildReply(voter uint64, voters, outgoingVoters []uint64) voterReply {
+	return voterReply{voter: voter, ProbeReply: freshness.ProbeReply[change]{Voters: voters, OutgoingVoters: outgoingVoters}}
+}
+
+func buildRefusal(voter uint64) voterReply {
+	return voterReply{voter: voter, ProbeReply: freshness.ProbeReply[change]{IsRefused: true}}
+}
+
 // Voter 4 replaces voter 3. The simulation's voters never change, so it does not cover this part of rule 14.
 func TestProbeNeedsAMajorityOfOneConfiguration(t *testing.T) {
-	type reply = freshness.ProbeReply[change]
 	outgoing, incoming := []uint64{1, 2, 3}, []uint64{1, 2, 4}
-	before := func(voter uint64) reply { return reply{Voter: voter, Voters: outgoing} }
-	joint := func(voter uint64) reply { return reply{Voter: voter, Voters: incoming, OutgoingVoters: outgoing} }
-	after := func(voter uint64) reply { return reply{Voter: voter, Voters: incoming} }
+	before := func(voter uint64) voterReply { return buildReply(voter, outgoing, nil) }
+	joint := func(voter uint64) voterReply { return buildReply(voter, incoming, outgoing) }
+	after := func(voter uint64) voterReply { return buildReply(voter, incoming, nil) }
 	for name, test := range map[string]struct {
-		replies  []reply
+		replies  []voterReply
 		expected bool
 	}{
-		"two voters":                 {[]reply{before(1), before(3)}, true},
-		"one voter twice":            {[]reply{before(1), before(1)}, false},
-		"a voter and a learner":      {[]reply{before(1), before(4)}, false},
-		"a refusal":                  {[]reply{before(1), {Voter: 2, IsRefused: true}}, false},
-		"two configurations":         {[]reply{after(1), before(3)}, false},
-		"a joint and a later one":    {[]reply{joint(1), after(4)}, false},
-		"only the incoming majority": {[]reply{joint(1), joint(4)}, false},
-		"only the outgoing majority": {[]reply{joint(1), joint(3)}, false},
-		"both majorities":            {[]reply{joint(1), joint(3), joint(4)}, true},
+		"two voters":                 {[]voterReply{before(1), before(3)}, true},
+		"one voter twice":            {[]voterReply{before(1), before(1)}, false},
+		"a voter and a learner":      {[]voterReply{before(1), before(4)}, false},
+		"a refusal":                  {[]voterReply{before(1), buildRefusal(2)}, false},
+		"a reply and then a refusal": {[]voterReply{before(1), buildRefusal(1), before(2)}, false},
+		"two configurations":         {[]voterReply{after(1), before(3)}, false},
+		"a voter that has moved on":  {[]voterReply{before(1), after(1), before(3)}, false},
+		"a joint and a later one":    {[]voterReply{joint(1), after(4)}, false},
+		"only the incoming majority": {[]voterReply{joint(1), joint(4)}, false},
+		"only the outgoing majority": {[]voterReply{joint(1), joint(3)}, false},
+		"both majorities":            {[]voterReply{joint(1), joint(3), joint(4)}, true},
 	} {
-		holder, query := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), new(recordingQuery)
-		holder.Submit(freshness.Instant{}, 0, query)
-		probe := holder.CreateProbe(freshness.Instant{})
-		for _, received := range test.replies {
-			received.Holder, received.Number = probe.Holder, probe.Number
-			holder.ReceiveProbeReply(received)
-		}
-		require.Equal(t, test.expected, query.isAnswered, name)
+		require.Equal(t, test.expected, isAnsweredBy(test.replies), name)
 	}
 }
 
-// probeLoad submits a query every 500 µs, with a tick every 20 ms. The replies of two voters arrive after a round trip.
-type probeLoad struct {
-	holder                   *freshness.Holder[change]
-	now                      freshness.Instant
-	replies                  map[time.Duration][]freshness.ProbeReply[change]
-	probeCount, requestCount int
-	waiting                  map[*recordingQuery]time.Duration
-	longestWait              time.Duration
+func TestEmptyResponsesRepeatTheLastReplies(t *testing.T) {
+	holder, configuration := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), []uint64{1, 2, 3}
+	voters := newScriptedVoters(holder)
+	voters.answerRound(buildReply(1, configuration, nil))
+	voters.answerRound(buildReply(2, configuration, nil))
+	isProven := func(arrival time.Duration) bool {
+		return holder.TryAnswer(freshness.Instant{Monotonic: arrival}, 0, new(recordingQuery))
+	}
+	require.True(t, isProven(voters.now-1))
+	require.False(t, isProven(voters.now), "a stopped clock gives the same reading before and after a round")
+
+	voters.now = 10
+	voters.answerRound(voterReply{voter: 1})
+	voters.answerRound(voterReply{voter: 3})
+	require.False(t, isProven(9), "voter 3 has no reply to repeat")
+	voters.answerRound(voterReply{voter: 2})
+	require.True(t, isProven(9))
+
+	voters.now = 20
+	delete(voters.links, 2)
+	voters.answerRound(voterReply{voter: 1})
+	voters.answerRound(voterReply{voter: 2})
+	require.False(t, isProven(19), "a new link repeats nothing of the previous one")
 }
 
-func newProbeLoad() *probeLoad {
-	return &probeLoad{
-		holder:  freshness.NewHolder[change](1, new(table), freshness.Position{}, nil),
-		replies: make(map[time.Duration][]freshness.ProbeReply[change]), waiting: make(map[*recordingQuery]time.Duration),
+func TestIncompleteResponseDoesNotCount(t *testing.T) {
+	link := new(freshness.LinkSet).Open(1)
+	require.False(t, link.ReceiveResponse(nil, func() bool { return true }), "no round is in progress")
+	for sendTime := range time.Duration(2) {
+		require.True(t, link.StartRound(sendTime))
+	}
+	require.True(t, link.ReceiveResponse(nil, func() bool { return true }))
+	require.True(t, link.ReceiveResponse(nil, func() bool { return false }))
+	require.Zero(t, link.GetAnsweredTime())
+}
+
+// roundLoad tries to start a round every 500 µs. The response arrives after a round trip.
+type roundLoad struct {
+	link          *freshness.Link
+	now           time.Duration
+	responseTimes []time.Duration
+	roundCount    int
+	// longestWait is from an arrival to the response to a later round.
+	longestWait time.Duration
+}
+
+func newRoundLoad() *roundLoad { return &roundLoad{link: new(freshness.LinkSet).Open(1)} }
+
+func (l *roundLoad) run(duration, roundTrip time.Duration) {
+	for end := l.now + duration; l.now < end; l.now += 500 * time.Microsecond {
+		for ; len(l.responseTimes) > 0 && l.responseTimes[0] <= l.now; l.responseTimes = l.responseTimes[1:] {
+			l.link.ReceiveResponse(nil, func() bool { return true })
+		}
+		l.longestWait = max(l.longestWait, l.now-max(l.link.GetAnsweredTime(), 0))
+		if l.link.StartRound(l.now) {
+			l.roundCount, l.responseTimes = l.roundCount+1, append(l.responseTimes, l.now+roundTrip)
+		}
 	}
 }
 
-func (l *probeLoad) run(duration, roundTrip time.Duration, isRefused bool) {
-	for end := l.now.Monotonic + duration; l.now.Monotonic < end; l.now.Monotonic += 500 * time.Microsecond {
-		for _, reply := range l.replies[l.now.Monotonic] {
-			l.holder.ReceiveProbeReply(reply)
-		}
-		for submitted, arrival := range l.waiting {
-			if l.longestWait = max(l.longestWait, l.now.Monotonic-arrival); submitted.isAnswered {
-				delete(l.waiting, submitted)
-			}
-		}
-		submitted := new(recordingQuery)
-		l.waiting[submitted] = l.now.Monotonic
-		if l.holder.Submit(l.now, 0, submitted); l.now.Monotonic%(20*time.Millisecond) == 0 {
-			l.holder.Tick(l.now)
-		}
-		if l.holder.NeedsRequest() {
-			l.holder.CreateRequest(l.now, true)
-			l.requestCount++
-		}
-		if l.holder.NeedsProbe() {
-			probe, voters := l.holder.CreateProbe(l.now), []uint64{1, 2, 3}
-			l.probeCount++
-			l.replies[l.now.Monotonic+roundTrip] = []freshness.ProbeReply[change]{
-				{Holder: probe.Holder, Number: probe.Number, Voter: 1, Voters: voters},
-				{Holder: probe.Holder, Number: probe.Number, Voter: 2, Voters: voters, IsRefused: isRefused},
-			}
-		}
-	}
+// Each round costs a congested network a packet.
+func TestUnansweredRoundsLowerTheRateOfRounds(t *testing.T) {
+	load := newRoundLoad()
+	load.run(400*time.Millisecond, time.Hour)
+	require.LessOrEqual(t, load.roundCount, 60, "of 800 attempts")
+	roundCount := load.roundCount
+	load.run(300*time.Millisecond, time.Hour)
+	require.Equal(t, 20, load.roundCount-roundCount, "one round per 15 ms")
 }
 
-// Each quorum costs the holder a pass over its waiters, and each request costs a congested network a packet.
-func TestUnansweredRequestsLowerTheRateOfRequests(t *testing.T) {
-	load := newProbeLoad()
-	load.run(400*time.Millisecond, time.Hour, false)
-	require.LessOrEqual(t, load.probeCount, 60, "of 800 queries")
-	require.LessOrEqual(t, load.requestCount, 60)
-	probeCount := load.probeCount
-	load.run(300*time.Millisecond, time.Hour, false)
-	require.Equal(t, 20, load.probeCount-probeCount, "one probe per 15 ms")
+func TestUnansweredGrantRequestsLowerTheRateOfRequests(t *testing.T) {
+	holder, requestCount := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), 0
+	for now := (freshness.Instant{}); now.Monotonic < 400*time.Millisecond; now.Monotonic += 500 * time.Microsecond {
+		if holder.Submit(now, 0, new(recordingQuery)); holder.NeedsRequest() {
+			holder.CreateRequest(now, true)
+			requestCount++
+		}
+	}
+	require.Greater(t, requestCount, 20, "queries without a voter's reply ask the leader")
+	require.LessOrEqual(t, requestCount, 60, "of 800 queries")
 }
 
 func TestLongRoundTripIsNotPaidTwice(t *testing.T) {
-	load := newProbeLoad()
-	load.run(400*time.Millisecond, 32*time.Millisecond, false)
+	load := newRoundLoad()
+	load.run(400*time.Millisecond, 32*time.Millisecond)
 	require.LessOrEqual(t, load.longestWait, (32+32/8)*time.Millisecond)
-	require.LessOrEqual(t, load.probeCount, 140, "about ten per round trip")
+	require.LessOrEqual(t, load.roundCount, 140, "about ten per round trip")
 }
 
-// A probe that is held back has no timer, so it would miss the gateway's next round.
-func TestUsualRoundTripHoldsNoProbeBack(t *testing.T) {
-	load := newProbeLoad()
-	load.run(10*time.Millisecond, 3*time.Millisecond, false)
-	load.now.Monotonic -= 450 * time.Microsecond
-	load.holder.Submit(load.now, 0, new(recordingQuery))
-	require.True(t, load.holder.NeedsProbe())
+func TestUsualRoundTripHoldsNoRoundBack(t *testing.T) {
+	load := newRoundLoad()
+	load.run(10*time.Millisecond, 3*time.Millisecond)
+	require.Equal(t, 20, load.roundCount)
+	require.True(t, load.link.StartRound(load.now-450*time.Microsecond))
 }
 
-// With one voter down, the other's refusals leave every probe without a quorum.
-func TestBriefRefusalsDelayQueriesBriefly(t *testing.T) {
-	load := newProbeLoad()
-	load.run(8*time.Millisecond, 2*time.Millisecond, true)
-	load.run(200*time.Millisecond, 2*time.Millisecond, false)
-	require.LessOrEqual(t, load.longestWait, (8+1+2)*time.Millisecond, "the refusals, an eighth of them and a round trip")
+// With one voter down, the other's refusals leave every round without a quorum.
+func TestFirstReplyAfterRefusalsAnswersTheWaitingQueries(t *testing.T) {
+	configuration := []uint64{1, 2, 3}
+	replies := []voterReply{buildReply(1, configuration, nil), buildRefusal(2), {voter: 2}, {voter: 2}}
+	require.False(t, isAnsweredBy(replies))
+	require.True(t, isAnsweredBy(append(replies, buildReply(2, configuration, nil))))
 }
 
 // rowQuery depends on row 0.
@@ -171,13 +242,13 @@ func TestLeadersReplySparesAQueryTheWaitForARelease(t *testing.T) {
 	for _, order := range [][]uint64{{1, 2, 3}, {2, 3, 1}} {
 		holder, submitted := newHolderWithPendingChange(nil), new(rowQuery)
 		holder.Submit(freshness.Instant{}, 0, submitted)
-		probe, hasLeaderReplied := holder.CreateProbe(freshness.Instant{}), false
+		voters, hasLeaderReplied := newScriptedVoters(holder), false
 		for index, voter := range order {
-			reply := freshness.ProbeReply[change]{Holder: probe.Holder, Number: probe.Number, Voter: voter, Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: 2, After: 2}
+			reply := freshness.ProbeReply[change]{Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: 2, After: 2}
 			if voter == 1 {
 				reply.ReleasedFloor, hasLeaderReplied = 1, true
 			}
-			holder.ReceiveProbeReply(reply)
+			voters.answerRound(voterReply{voter: voter, ProbeReply: reply})
 			require.Equal(t, hasLeaderReplied && index > 0, submitted.isAnswered, "order=%v index=%d", order, index)
 		}
 	}

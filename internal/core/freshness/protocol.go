@@ -26,7 +26,7 @@ type Update[Change any] struct {
 	Changes []SequencedChange[Change]
 }
 
-// GrantRequest asks the leader for a Grant. Number increases with each request and probe of a holder.
+// GrantRequest asks the leader for a Grant. Number increases with each request of a holder.
 type GrantRequest struct {
 	Holder         HolderID
 	Number         uint64
@@ -55,7 +55,7 @@ type Grant struct {
 	LeaseDuration time.Duration
 }
 
-// Probe asks each voter for the changes in its log that the holder may lack.
+// Probe asks each voter for the changes in its log that the holder may lack. Every round of a Link repeats it until the next one.
 type Probe struct {
 	Holder HolderID
 	Number uint64
@@ -74,11 +74,10 @@ func (p Probe) SelectStart(lastTerm uint64) uint64 {
 	return p.Base.Sequence
 }
 
-// ProbeReply describes one voter's log, committed or not, at some time after the probe was sent.
+// ProbeReply describes one voter's log, committed or not, at some time after the round was sent.
 type ProbeReply[Change any] struct {
 	Holder HolderID
 	Number uint64
-	Voter  uint64
 	// IsRefused is set, and no later field is, if the voter cannot vouch for its log above the probe's base.
 	IsRefused bool
 	// Voters and OutgoingVoters are sorted. They are the configuration at the base, which the log does not change.
@@ -90,6 +89,4 @@ type ProbeReply[Change any] struct {
 	Changes []SequencedChange[Change]
 	// ReleasedFloor is Leader.GetReleasedFloor if the voter leads LastTerm, and otherwise zero.
 	ReleasedFloor uint64
-	// Incarnations has the voter's own incarnation, and the highest that it knows of each other store.
-	Incarnations map[uint64]uint64
 }

@@ -1,6 +1,9 @@
 package freshness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// QueryTimeout is the longest time that a query waits. It outlasts an election and an assumed lease.
@@ -43,8 +46,10 @@ type waiter[Change any] struct {
 	// isBlockedByReport is set once a change has failed tryReportedChanges, which is then not repeated in this subscription.
 	isBlockedByReport bool
 	floor             uint64
-	// firstRequest is the number of the first grant request or probe that is sent after the query's arrival.
+	// firstRequest is the number of the first grant request that is sent after the query's arrival.
 	firstRequest uint64
+	// arrival is a monotonic time. Only the rounds that are sent later count.
+	arrival time.Duration
 	// blockedOn is a sequence that must be released before the query is read again.
 	blockedOn uint64
 	deadline  time.Duration
@@ -60,7 +65,7 @@ func (w *waiter[Change]) lowerFloor(floor uint64) {
 // is current. It calls neither Answer nor Refuse. arrival is any reading taken after the query arrived; sendTime is the
 // caller's, or zero.
 func (h *Holder[Change]) TryAnswer(arrival Instant, sendTime int64, query Query[Change]) bool {
-	attempt := waiter[Change]{query: query, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: noFloor}
+	attempt := waiter[Change]{query: query, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: noFloor, arrival: Never}
 	if attempt.floor != noFloor {
 		return h.tryRead(&attempt)
 	}
@@ -69,7 +74,7 @@ func (h *Holder[Change]) TryAnswer(arrival Instant, sendTime int64, query Query[
 }
 
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
-// taken after the query arrived.
+// taken after the query arrived. The caller starts a round after it.
 //
 // A query that a pending change blocks asks for a grant at once. The release usually comes as soon, but if a dead lease
 // holder stalls it, the grant lowers the floor below the change.
@@ -77,13 +82,6 @@ func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query[Cha
 	if candidate := h.newWaiter(arrival, sendTime, query, awaitsAnyProof); h.enqueue(arrival, &candidate) {
 		h.requestProof(&candidate)
 	}
-}
-
-// PrefetchProof makes the requests due that a query which has arrived, but will be submitted later, is going to need.
-func (h *Holder[Change]) PrefetchProof(arrival Instant, sendTime int64) {
-	h.observeTime(arrival)
-	candidate := h.newWaiter(arrival, sendTime, nil, awaitsAnyProof)
-	h.requestProof(&candidate)
 }
 
 // SubmitBarrier is Submit for a query that needs its floor, to read another copy of the state.
@@ -96,45 +94,34 @@ func (h *Holder[Change]) SubmitBarrier(arrival Instant, query Query[Change]) {
 // AwaitRelease is like Submit, but answers once sequence is released. A result that was read elsewhere
 // at that sequence may then be revealed (rule 3).
 func (h *Holder[Change]) AwaitRelease(now Instant, sequence uint64, query Query[Change]) {
-	h.enqueue(now, &waiter[Change]{query: query, kind: awaitsRelease, firstRequest: noFloor, blockedOn: sequence})
+	h.enqueue(now, &waiter[Change]{query: query, kind: awaitsRelease, firstRequest: noFloor, arrival: Never, blockedOn: sequence})
 }
 
 // newWaiter counts every request that was sent strictly after the arrival, even if it is already answered.
 // A stopped clock gives equal readings, which prove no order.
 func (h *Holder[Change]) newWaiter(arrival Instant, sendTime int64, query Query[Change], kind waiterKind) waiter[Change] {
-	created := waiter[Change]{query: query, kind: kind, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: h.lastNumber + 1}
+	created := waiter[Change]{
+		query: query, kind: kind, floor: h.computeLeaseFloor(arrival, sendTime), firstRequest: h.lastNumber + 1, arrival: arrival.Monotonic,
+	}
 	if h.grants.sequenceSendTime > arrival.Monotonic {
 		created.lowerFloor(h.grants.sequence)
 	}
-	countRequest := func(request sentRequest) bool {
-		isLater := request.sendTime.Monotonic > arrival.Monotonic
-		if isLater {
-			created.firstRequest = min(created.firstRequest, request.number)
+	for _, request := range slices.Backward(h.grants.outstanding) {
+		if request.sendTime.Monotonic <= arrival.Monotonic {
+			break
 		}
-		return isLater
-	}
-	for index := len(h.grants.outstanding) - 1; index >= 0 && countRequest(h.grants.outstanding[index]); {
-		index--
-	}
-	for index := len(h.probes.outstanding) - 1; index >= 0 && countRequest(h.probes.outstanding[index].sentRequest); {
-		index--
-	}
-	if round := h.probes.completed; round != nil {
-		countRequest(round.sentRequest)
+		created.firstRequest = request.number
 	}
 	return created
 }
 
-// requestProof makes the request due that can give the waiter a floor or lower its floor, unless one is under way.
+// requestProof makes the grant request due that can give the waiter a floor or lower its floor, unless one is under way.
 func (h *Holder[Change]) requestProof(candidate *waiter[Change]) {
 	if candidate.floor != noFloor {
 		h.requestLowerFloor(candidate)
 		return
 	}
-	if candidate.kind == awaitsAnyProof && candidate.firstRequest > h.probes.lastNumber {
-		h.probes.isDue = true
-	}
-	if (candidate.kind == awaitsGrant || h.probes.isFailing) && candidate.firstRequest > h.grants.last.number {
+	if (candidate.kind == awaitsGrant || h.probes.lacksVoter()) && candidate.firstRequest > h.grants.last.number {
 		h.grants.isDue = true
 	}
 }
@@ -165,7 +152,7 @@ func (h *Holder[Change]) isSnapshotReleased() bool { return h.released >= h.snap
 // tryRead reads the query if its floor allows an answer, and reports whether the result is current.
 func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
 	// Rule 17: a floor shows that no later leader had released anything at the query's arrival.
-	if candidate.floor != noFloor && candidate.firstRequest <= h.probes.leaderNumber {
+	if candidate.floor != noFloor && h.probes.hasLeaderFloorSince(candidate.arrival) {
 		candidate.lowerFloor(h.probes.leaderFloor)
 	}
 	// Rule 1: the floor is fixed before the table is read.

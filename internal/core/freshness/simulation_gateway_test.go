@@ -18,6 +18,11 @@ type simulatedGateway struct {
 	holder      *freshness.Holder[change]
 	leader      *simulatedLeader
 
+	// The links outlive a holder, as they do when a gateway reloads a shard.
+	linkSet                           freshness.LinkSet
+	links                             [3]*simulatedLink
+	isProbeOutdated, isRoundScheduled bool
+
 	// The clocks run at clockRate, and lag by the time that faults have removed.
 	clockRate             float64
 	monotonicLag, wallLag time.Duration
@@ -30,6 +35,7 @@ func newSimulatedGateway(w *simulator, number int) *simulatedGateway {
 	// A clock that is 4% slow uses most of the margin of the longest lease.
 	gateway := &simulatedGateway{simulator: w, number: number, clockRate: pickOne(w, 1, 1, 0.96)}
 	gateway.start()
+	gateway.reopenLinks()
 	w.repeat(20*time.Millisecond, func() bool {
 		if w.now >= gateway.pausedUntil {
 			gateway.tick()
@@ -133,7 +139,10 @@ func (g *simulatedGateway) tick() {
 	case w.random.IntN(4) == 0:
 		g.requestRetransmission()
 	}
-	g.holder.Tick(g.readClocks())
+	g.reopenLinks()
+	if g.holder.Tick(g.readClocks()); g.holder.NeedsRound(g.readClocks()) {
+		g.requestRound()
+	}
 	g.sendRequests()
 }
 
@@ -171,18 +180,8 @@ func (g *simulatedGateway) sendRequests() {
 			w.schedule(w.drawDuration(time.Millisecond), func() { w.cutZone(g, w.drawFaultDuration()) })
 		}
 	}
-	if !g.holder.NeedsProbe() {
-		return
-	}
-	probe, stall := g.holder.CreateProbe(now), w.drawDelay()
-	for _, voterID := range voterIDs {
-		// A cut leaves the gateway with at most the lagging voter.
-		if w.now >= g.isolatedUntil || int(voterID) == w.laggingVoter {
-			w.transmit(g, g.isolatedWith, func() {
-				reply := w.answerProbe(voterID, probe)
-				w.schedule(stall, func() { g.deliver(g.isolatedWith, func() { g.holder.ReceiveProbeReply(reply) }) })
-			})
-		}
+	if g.holder.NeedsProbe() && g.holder.AwaitsRound() {
+		g.requestRound()
 	}
 }
 
@@ -258,18 +257,19 @@ func (g *simulatedGateway) startCheck() {
 			finish("check under a lease", &w.leaseAnswers)
 			return
 		}
-		// Authenticating the caller can delay the submission.
+		// The barrier may resume the check before or after its round.
 		arrival := g.readClocks()
-		g.holder.PrefetchProof(arrival, sendTime)
-		g.sendRequests()
+		g.requestRound()
 		w.schedule(pickOne(w, 0, w.drawDelay()), func() {
 			g.execute(func() {
 				state = g.table
 				if w.random.IntN(2) == 0 && g.holder.TryAnswer(arrival, sendTime, check) {
-					finish("check after a prefetch", &w.barrierAnswers)
+					finish("check after its round", &w.barrierAnswers)
 					return
 				}
-				g.holder.Submit(arrival, sendTime, check)
+				if g.holder.Submit(arrival, sendTime, check); w.random.IntN(8) == 0 {
+					g.holder.RequestGrant(arrival)
+				}
 				g.sendRequests()
 			})
 		})

@@ -190,6 +190,7 @@ func (w *simulator) start() {
 	}
 	repeatDuringFaults(pickOne(w, 700*time.Millisecond, 3*time.Second, 10*time.Second), w.electLeader)
 	repeatDuringFaults(time.Second, func() { w.laggingVoter = w.random.IntN(len(w.voters)) })
+	repeatDuringFaults(3*time.Second, func() { w.voters[w.random.IntN(len(w.voters))].unverifiedUntil = w.now + w.drawDuration(time.Second) })
 	repeatDuringFaults(pickOne(w, 100*time.Millisecond, time.Hour, time.Hour), func() { w.leaders[max(len(w.leaders)-2, 0)].proposeWrite() })
 	repeatDuringFaults(pickOne(w, 500*time.Millisecond, 3*time.Second), func() { pickOne(w, w.gateways...).injectFault() })
 	repeatDuringFaults(pickOne(w, 10*time.Millisecond, 100*time.Millisecond), func() { w.currentLeader().proposeWrite() })

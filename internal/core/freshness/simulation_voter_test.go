@@ -1,6 +1,10 @@
 package freshness_test
 
-import "github.com/tessaly/registry/internal/core/freshness"
+import (
+	"time"
+
+	"github.com/tessaly/registry/internal/core/freshness"
+)
 
 var voterIDs = []uint64{0, 1, 2}
 
@@ -8,15 +12,12 @@ var voterIDs = []uint64{0, 1, 2}
 type simulatedVoter struct {
 	term uint64
 	log  []logEntry
-	// reported is the end of the last reply to each holder that followed term.
-	reported map[freshness.HolderID]uint64
+	// Until then the voter refuses every probe, although it takes part in commits.
+	unverifiedUntil time.Duration
 }
 
 // replicate gives the voter the first entryCount entries of the leader's log, unless it follows a later leader.
 func (v *simulatedVoter) replicate(leader *simulatedLeader, entryCount int) {
-	if leader.term > v.term {
-		v.reported = make(map[freshness.HolderID]uint64)
-	}
 	if leader.term > v.term || leader.term == v.term && entryCount > len(v.log) {
 		v.term, v.log = leader.term, leader.log[:entryCount]
 	}
@@ -31,22 +32,33 @@ func (w *simulator) replicateToMajority(leader *simulatedLeader, entryCount int)
 	}
 }
 
-func (w *simulator) answerProbe(voterID uint64, probe freshness.Probe) freshness.ProbeReply[change] {
-	voter := &w.voters[voterID]
-	reply := freshness.ProbeReply[change]{Holder: probe.Holder, Number: probe.Number, Voter: voterID}
-	if reply.IsRefused = probe.Base.Sequence >= uint64(len(voter.log)) || voter.log[probe.Base.Sequence].hash != probe.Base.Hash; !reply.IsRefused {
-		reply.Voters, reply.LastTerm, reply.LastSequence = voterIDs, voter.term, uint64(len(voter.log)-1)
-		if voter.term == probe.Term && voter.term != 0 {
-			probe.Received, voter.reported[probe.Holder] = max(probe.Received, voter.reported[probe.Holder]), reply.LastSequence
-			// The changes may be too large to report.
-			probe.Received = pickOne(w, probe.Received, max(probe.Received, reply.LastSequence))
-		}
-		reply.After = probe.SelectStart(voter.term)
-		reply.Changes = listChanges(voter.log, reply.After)
-		if voter.term%uint64(len(w.voters)) == voterID {
-			reply.ReleasedFloor = w.readReleasedFloor(voter.term)
-		}
+// answerProbe returns nil if the last reply still holds.
+func (w *simulator) answerProbe(voterID uint64, standing *freshness.StandingProbe) *freshness.ProbeReply[change] {
+	voter, probe := &w.voters[voterID], standing.GetProbe()
+	state := freshness.LogState{IsVouched: true, LastTerm: voter.term, LastIndex: uint64(len(voter.log))}
+	if voter.term%uint64(len(w.voters)) == voterID {
+		state.ReleasedFloor = w.readReleasedFloor(voter.term)
 	}
+	isVouched := w.now >= voter.unverifiedUntil
+	if isVouched && standing.IsCurrent(state) {
+		return nil
+	}
+	reply := &freshness.ProbeReply[change]{Holder: probe.Holder, Number: probe.Number}
+	reply.IsRefused = !isVouched || probe.Base.Sequence >= uint64(len(voter.log)) || voter.log[probe.Base.Sequence].hash != probe.Base.Hash
+	if reply.IsRefused {
+		if standing.RecordRefusal() {
+			return reply
+		}
+		return nil
+	}
+	reply.Voters, reply.LastTerm, reply.LastSequence, reply.ReleasedFloor = voterIDs, voter.term, uint64(len(voter.log)-1), state.ReleasedFloor
+	if voter.term == probe.Term && voter.term != 0 {
+		// The changes may be too large to report.
+		probe.Received = pickOne(w, probe.Received, max(probe.Received, reply.LastSequence))
+	}
+	reply.After = probe.SelectStart(voter.term)
+	reply.Changes = listChanges(voter.log, reply.After)
+	standing.RecordReply(state, reply.LastSequence)
 	return reply
 }
 

@@ -10,14 +10,16 @@ type waiterBounds struct {
 	minFirstRequest, maxFirstRequest, maxFloor uint64
 	// maxBlockedRequest is the highest firstRequest of a waiter that a pending change blocks.
 	maxBlockedRequest uint64
-	// minUncomparedRequest is the lowest firstRequest of a waiter that no reported change has blocked.
-	minUncomparedRequest uint64
+	// minUncomparedArrival is the earliest arrival of a waiter that no reported change has blocked.
+	minArrival, minUncomparedArrival time.Duration
 	// nextKnown and nextReleased are the lowest known and released sequences that a waiter awaits.
 	nextKnown, nextReleased uint64
 	minDeadline             time.Duration
 }
 
-var emptyBounds = waiterBounds{minFirstRequest: noFloor, minUncomparedRequest: noFloor, nextKnown: noFloor, nextReleased: noFloor, minDeadline: Never}
+var emptyBounds = waiterBounds{
+	minFirstRequest: noFloor, minArrival: Never, minUncomparedArrival: Never, nextKnown: noFloor, nextReleased: noFloor, minDeadline: Never,
+}
 
 // mayLowerFloor reports whether floor, from the reply to the request with that number, may be news to a waiter.
 func (b *waiterBounds) mayLowerFloor(number, floor uint64) bool {
@@ -54,8 +56,9 @@ func (h *Holder[Change]) addToGroup(group *waiterGroup[Change], added *waiter[Ch
 	if added.blockedOn != 0 {
 		group.maxBlockedRequest = max(group.maxBlockedRequest, added.firstRequest)
 	}
+	group.minArrival = min(group.minArrival, added.arrival)
 	if !added.isBlockedByReport {
-		group.minUncomparedRequest = min(group.minUncomparedRequest, added.firstRequest)
+		group.minUncomparedArrival = min(group.minUncomparedArrival, added.arrival)
 	}
 	if added.floor > h.known {
 		group.nextKnown = min(group.nextKnown, added.floor)

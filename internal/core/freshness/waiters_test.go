@@ -25,18 +25,23 @@ func (c *resultCounter) Refuse()                  { c.refusalCount++ }
 func TestUpdateOfALaggingStreamVisitsOnlyTheGroupsThatItAdvances(t *testing.T) {
 	const waitersPerRound = 32
 	holder, counter := NewHolder[struct{}](1, emptyTable{}, Position{}, nil), new(resultCounter)
+	link, probe := new(LinkSet).Open(1), holder.CreateProbe()
 	for sequence := uint64(1); sequence <= MaxWaiters/waitersPerRound; sequence++ {
 		for range waitersPerRound {
-			holder.Submit(Instant{}, 0, counter)
+			holder.Submit(Instant{Monotonic: time.Duration(sequence)}, 0, counter)
 		}
-		probe := holder.CreateProbe(Instant{})
-		holder.ReceiveProbeReply(ProbeReply[struct{}]{Holder: 1, Number: probe.Number, Voter: 1, Voters: []uint64{1}, LastSequence: sequence, After: sequence})
+		link.StartRound(time.Duration(sequence + 1))
+		link.ReceiveResponse(nil, func() bool {
+			holder.ReceiveProbeReply(link, ProbeReply[struct{}]{Holder: 1, Number: probe.Number, Voters: []uint64{1}, LastSequence: sequence, After: sequence})
+			return true
+		})
+		holder.ObserveRound()
 	}
 	require.Equal(t, resultCounter{}, *counter)
 	for holder.waiterCount > 0 {
 		visitCount := 0
 		holder.extendLog(nil, holder.known+1)
-		holder.answerWaiters(awaitsAnyProof, holder.hasNewProbeResult, func(candidate *waiter[struct{}]) bool {
+		holder.answerWaiters(awaitsAnyProof, holder.hasNewProof, func(candidate *waiter[struct{}]) bool {
 			visitCount++
 			return holder.tryRead(candidate)
 		})

@@ -54,12 +54,16 @@ var mutants = []mutant{
 	},
 	{
 		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
-		replace("core/freshness/probe.go", "count > len(voters)/2", "count > 0"),
+		replace("core/freshness/probe.go", "s.count() > len(voters)/2", "s.count() > 0"),
+	},
+	{
+		"rule 19, a round repeats a reply that has changed", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		replace("store/follow/probe.go", "if probed.IsCurrent(state) &&", "if"),
 	},
 	{
 		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
 		slices.Concat(
-			replace("core/freshness/probe.go", "return own != 0 &&", "return false &&"),
+			replace("core/freshness/link.go", "|| own != 0 &&", "|| own != 0 && false &&"),
 			replace("raft/multiraft/disk_incarnation.go", "		h.fail(err)\n", ""),
 		),
 	},
@@ -105,7 +109,7 @@ var mutants = []mutant{
 	},
 	{
 		"voters, a probe needs two of five", "duplicate-process", checker.Revocation,
-		replace("core/freshness/probe.go", "count > len(voters)/2", "count >= 2"),
+		replace("core/freshness/probe.go", "s.count() > len(voters)/2", "s.count() >= 2"),
 	},
 	{
 		"voters, a rebooted voter counts itself", "two-older-disks", checker.Linearizability,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -44,7 +45,7 @@ func TestProbeRepliesDoNotGrowWithTheGatewaysLag(t *testing.T) {
 		{"two", 1, 5, 1, []string{"two"}},
 		{"three", 1, 5, 2, []string{"three"}},
 		{"another term", 1, 4, 1, []string{"two", "three", "another term"}},
-		{"five", 1, 5, 3, []string{"another term", "five"}},
+		{"five", 1, 5, 1, []string{"two", "three", "another term", "five"}},
 		{"another holder", 2, 5, 1, []string{"two", "three", "another term", "five", "another holder"}},
 		{string(make([]byte, maxReplyBytes)), 2, 5, 7, []string{}},
 		{"eight", 2, 5, 7, []string{"eight"}},
@@ -65,4 +66,53 @@ func TestOnlyTheLeaderOfTheLogsTermReportsAReleasedFloor(t *testing.T) {
 	require.EqualValues(t, 1, voter.appendAndProbe("inherited", 1, 5).GetReleasedFloor())
 	commitEntry(publisher, 2, nil)
 	require.EqualValues(t, 2, voter.appendAndProbe("released", 1, 5).GetReleasedFloor())
+}
+
+func TestRoundListsOnlyTheRepliesThatHaveChanged(t *testing.T) {
+	voter := newProbeVoter()
+	answerRound := func(probes ...*nodepb.LogProbe) []*nodepb.ProbeReply {
+		response := voter.answer(&nodepb.LogProbeRequest{Round: 7, Probes: probes})
+		require.EqualValues(t, 7, response.GetRound())
+		return response.GetReplies()
+	}
+	expectOneChange := func(name string) *nodepb.ProbeReply {
+		replies := answerRound()
+		require.Len(t, replies, 1, name)
+		require.Empty(t, answerRound(), name)
+		require.EqualValues(t, 9, replies[0].GetNumber(), name)
+		return replies[0]
+	}
+	probe := &nodepb.LogProbe{HolderId: 1, Number: 9, Term: 5, BaseSequence: 1, ReceivedSequence: 1}
+	require.Len(t, answerRound(probe), 1)
+	require.Empty(t, answerRound())
+	require.Len(t, answerRound(probe), 1, "a new probe always gets a reply")
+
+	voter.log.Entries = []multiraft.Entry{{Term: 5, Data: []byte("two")}}
+	require.Equal(t, []string{"two"}, listNames(t, expectOneChange("an append")))
+	publisher := startPublisher(t, voter.hub, Term{Claim: multiraft.Claim{Term: 5}, Inherited: &logentry.Position{Sequence: 1}})
+	require.EqualValues(t, 1, expectOneChange("an election").GetReleasedFloor())
+	commitEntry(publisher, 2, nil)
+	require.EqualValues(t, 2, expectOneChange("a release").GetReleasedFloor())
+	voter.log.Entries, voter.log.LastTerm = []multiraft.Entry{{Term: 6, Data: []byte("replaced")}}, 6
+	require.Equal(t, []string{"replaced"}, listNames(t, expectOneChange("another entry at the same index")))
+	voter.log.Configuration.Voters = []uint64{1, 2}
+	require.Len(t, expectOneChange("other voters").GetVoters(), 2)
+
+	readLog := voter.hub.options.ReadLog
+	voter.hub.options.ReadLog = func(uint32) (multiraft.UnappliedLog, *LogTail) { return multiraft.UnappliedLog{}, nil }
+	require.Empty(t, expectOneChange("a replica that cannot vouch").GetVoters())
+	voter.hub.options.ReadLog = readLog
+	require.NotEmpty(t, expectOneChange("a replica that vouches again").GetVoters())
+	voter.hub.options.MajorityTime = clock.NewMajority(new(clock.Clock))
+	require.Empty(t, expectOneChange("an unknown time").GetVoters())
+}
+
+func TestRequestWithoutARoundGetsRepliesToItsOwnProbes(t *testing.T) {
+	voter := newProbeVoter()
+	for _, shard := range []uint32{1, 2, 1, 1} {
+		voter.log.Entries = append(voter.log.Entries, multiraft.Entry{Term: 5, Data: []byte("next")})
+		replies := voter.answer(&nodepb.LogProbeRequest{Probes: []*nodepb.LogProbe{{Shard: shard, BaseSequence: 1}}}).GetReplies()
+		require.Len(t, replies, 1)
+		require.Equal(t, shard, replies[0].GetShard())
+	}
 }
