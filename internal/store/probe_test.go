@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -25,14 +27,46 @@ func (n *testNode) writeAndProbe(name string) *logentry.Position {
 	return base
 }
 
+// startRounds probes shard 0 at base. Its result sends a round, and returns the reply that then holds.
+func (n *testNode) startRounds(base *logentry.Position) func() *nodepb.ProbeReply {
+	n.store.options.MajorityTime.SetOrigin(clock.NewPoint(n.clock.ReadOrigin()))
+	answer, probes := n.store.NewProbeResponder(), []*nodepb.LogProbe{{BaseSequence: base.GetSequence()}}
+	var last *nodepb.ProbeReply
+	return func() *nodepb.ProbeReply {
+		if replies := answer(&nodepb.LogProbeRequest{Round: 1, Probes: probes}).GetReplies(); len(replies) > 0 {
+			last = replies[0]
+		}
+		probes = nil
+		return last
+	}
+}
+
+func TestNextRoundReportsAnAcknowledgedWriteAndItsRelease(t *testing.T) {
+	t.Parallel()
+	leader := startCluster(t, nil).waitForLeader(0)
+	sendRound := leader.startRounds(leader.writeAndProbe("first"))
+	for index := range 20 {
+		previous := sendRound()
+		leader.write(buildCreateAccount(fmt.Sprintf("account%d", index), nil))
+		reply := sendRound()
+		require.Greater(t, reply.GetLastSequence(), previous.GetLastSequence())
+		if floor := reply.GetReleasedFloor(); floor != 0 {
+			require.Greater(t, floor, previous.GetReleasedFloor())
+		}
+	}
+}
+
 func TestProbeIsRefusedInAnEndedEpoch(t *testing.T) {
 	t.Parallel()
 	const epoch = 1 << 40
 	leader := startCluster(t, nil).waitForLeader(0)
 	base := leader.writeAndProbe("account")
+	sendRound := leader.startRounds(base)
+	require.NotEmpty(t, sendRound().GetVoters())
 	require.NoError(t, leader.store.options.Topology.Update(&nodepb.Topology{
 		Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
 	}))
+	require.Empty(t, sendRound().GetVoters())
 	require.False(t, leader.isAnsweringProbe(base))
 }
 

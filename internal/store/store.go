@@ -55,8 +55,10 @@ type Store struct {
 	db      *statedb.DB
 	host    *multiraft.Host
 	hub     *follow.Hub
-	metrics *metrics
-	rounds  *roundScheduler
+	// changeCounts is follow.Options.ChangeCounts.
+	changeCounts follow.ChangeCounts
+	metrics      *metrics
+	rounds       *roundScheduler
 
 	archive             archiveAcknowledgements
 	copyReports         copyReports
@@ -141,7 +143,9 @@ func Open(options Options) (*Store, error) {
 		ConfirmLeadership: s.confirmLeadership,
 		ReadLog:           s.readLog,
 		IsHeld:            s.isHeld,
+		ChangeCounts:      &s.changeCounts,
 
+		ReadConditionVersion: s.readConditionVersion,
 		GetKnownIncarnations: s.host.GetKnownIncarnations,
 	})
 	s.rounds = newRoundScheduler(options.Raft.Multiplexer, s.host, s.hub)
@@ -185,6 +189,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	if shard >= token.MaxShardCount {
 		return nil, fmt.Errorf("open state machine: group=%d, expected at most %d", raft.Group(), GetGroup(token.MaxShardCount-1))
 	}
+	raft.CountChanges(&s.changeCounts[shard])
 	opened, err := openReplica(s, shard, raft)
 	if err != nil {
 		return nil, err
@@ -192,6 +197,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas[shard] = opened
+	s.changeCounts[shard].Add(1)
 	opened.startHold()
 	return opened, nil
 }
@@ -331,6 +337,7 @@ func (s *Store) removeReplica(shard uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.replicas, shard)
+	s.changeCounts[shard].Add(1)
 }
 
 // getReplica returns nil if the store has no replica of the shard.
@@ -357,6 +364,14 @@ func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) 
 		}
 	}
 	return multiraft.UnappliedLog{}, nil
+}
+
+// readConditionVersion is follow.Options.ReadConditionVersion, for the conditions of isTermCurrent.
+func (s *Store) readConditionVersion() uint64 {
+	if s.options.Topology.HasContradictions() || !s.options.IsTopologyRecent() {
+		return 0
+	}
+	return s.options.Topology.Get().GetVersion()
 }
 
 // findLeader returns the shard's running leader, or an UNAVAILABLE error.

@@ -111,6 +111,9 @@ func (c *Cache) HasFinalContradiction(shard uint32) bool {
 	return slices.ContainsFunc(c.ListContradictions(shard), isFinal)
 }
 
+// HasContradictions reports whether there may be evidence for any shard. It takes no lock.
+func (c *Cache) HasContradictions() bool { return c.contradictions.published.Load() != nil }
+
 // ListFinalContradictions returns the evidence that every node passes on.
 func (c *Cache) ListFinalContradictions() []*nodepb.Contradiction {
 	return c.filterContradictions(isFinal)

@@ -82,7 +82,7 @@ var mutants = []mutant{
 	{"rule 19, reply repeated after a refusal", "probe.go", "		h.probes.removeReport(link)\n", ""},
 	{"rule 19, leader's floor repeated after a refusal", "probe.go", "	p.forgetLeaderFloor(link)\n", ""},
 	{"rule 19, leader's floor repeated after a reply without one", "probe.go", "p.forgetLeaderFloor(received.link); ", ""},
-	{"rule 19, refusal not sent", "standingprobe.go", "isNew = !s.IsCurrent(LogState{})", "isNew = !s.isAnswered"},
+	{"rule 19, refusal not sent", "standingprobe.go", "isNew = !s.IsRefused()", "isNew = !s.isAnswered"},
 	{"rule 19, longer log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastIndex = s.answered.LastIndex; return s.isAnswered &&"},
 	{"rule 19, replaced log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastTerm = s.answered.LastTerm; return s.isAnswered &&"},
 	{"rule 19, release not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.ReleasedFloor = s.answered.ReleasedFloor; return s.isAnswered &&"},

@@ -10,7 +10,7 @@ type LogState struct {
 }
 
 // StandingProbe is a store's memory of one shard on one Link: the last probe, which every round repeats, and what the
-// gateway has been told. The store compares the state in each round, so no change can go unreported (rule 19).
+// gateway has been told. The store compares the state in each round before which it may have changed (rule 19).
 type StandingProbe struct {
 	probe Probe
 	// isAnswered is false until the first reply to probe. answered is the state at the last reply, and zero after a refusal.
@@ -33,6 +33,9 @@ func (s *StandingProbe) GetProbe() Probe { return s.probe }
 // IsCurrent reports whether the last reply also describes state.
 func (s *StandingProbe) IsCurrent(state LogState) bool { return s.isAnswered && state == s.answered }
 
+// IsRefused reports whether the last reply was a refusal.
+func (s *StandingProbe) IsRefused() bool { return s.IsCurrent(LogState{}) }
+
 // RecordReply follows a reply that describes state, whose log ends at lastSequence.
 func (s *StandingProbe) RecordReply(state LogState, lastSequence uint64) {
 	s.isAnswered, s.answered = true, state
@@ -43,7 +46,7 @@ func (s *StandingProbe) RecordReply(state LogState, lastSequence uint64) {
 
 // RecordRefusal reports whether the refusal must be sent, because it is not a repetition.
 func (s *StandingProbe) RecordRefusal() (isNew bool) {
-	isNew = !s.IsCurrent(LogState{})
+	isNew = !s.IsRefused()
 	s.isAnswered, s.answered = true, LogState{}
 	return isNew
 }

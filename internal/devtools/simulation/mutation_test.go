@@ -61,6 +61,14 @@ var mutants = []mutant{
 		replace("store/follow/probe.go", "if probed.IsCurrent(state) &&", "if"),
 	},
 	{
+		"rule 19, a change of the log is not counted", "failovers,stall,one-way,partial-partition", checker.Revocation,
+		replace("raft/multiraft/unapplied.go", "		m.count.Add(1)\n", ""),
+	},
+	{
+		"rule 19, a release is not counted", "stall,delay", checker.Revocation,
+		replace("store/follow/publisher.go", "p.releasedFloor.Swap(floor) != floor", "p.releasedFloor.Swap(floor) != floor && false"),
+	},
+	{
 		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
 		slices.Concat(
 			replace("core/freshness/link.go", "|| own != 0 &&", "|| own != 0 && false &&"),

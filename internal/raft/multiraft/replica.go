@@ -54,7 +54,7 @@ type Replica struct {
 	view          atomic.Pointer[termView]
 	confirmations confirmationClock
 
-	mutex sync.Mutex
+	mutex countingMutex
 	// node is nil until the replica is verified, and after it stops.
 	node   *raft.RawNode
 	record *nodepb.ReplicaRecord

@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -60,12 +62,35 @@ func (u *unappliedEntries) discardThrough(index uint64) {
 	}
 }
 
+// countingMutex counts each Lock, before the critical section can change or acknowledge anything. So no change is left uncounted.
+type countingMutex struct {
+	uncounted sync.Mutex
+	// count is nil until CountChanges.
+	count *atomic.Uint64
+}
+
+func (m *countingMutex) Lock() {
+	if m.uncounted.Lock(); m.count != nil {
+		m.count.Add(1)
+	}
+}
+
+func (m *countingMutex) Unlock() { m.uncounted.Unlock() }
+
+// CountChanges makes the replica increase count before anything that may change the result of ReadUnappliedLog. A result holds
+// while count has the value that was read before that call.
+func (r *Replica) CountChanges(count *atomic.Uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.mutex.count = count
+}
+
 // ReadUnappliedLog returns false if the replica cannot vouch for its log: it is unverified, may have lost entries that it
 // once acknowledged, has unapplied entries that are not in memory, or has not applied a change of the configuration. It
 // does no I/O.
 func (r *Replica) ReadUnappliedLog() (UnappliedLog, bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mutex.uncounted.Lock()
+	defer r.mutex.uncounted.Unlock()
 	u, applied := &r.unapplied, r.applied
 	if r.node == nil || applied.Index+uint64(len(u.entries)) != r.lastIndex || u.changeIndex > applied.Index || r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
 		return UnappliedLog{}, false

@@ -30,6 +30,10 @@ type Options struct {
 	ConfirmLeadership func(claims []multiraft.Claim, report func([]multiraft.Confirmation)) error
 	// ReadLog returns a reading of the shard's Raft log and its LogTail, or nil if the store cannot vouch for that log.
 	ReadLog func(shard uint32) (multiraft.UnappliedLog, *LogTail)
+	// ChangeCounts increases for a shard before a result of ReadLog, other than nil, can change. The hub adds its own changes.
+	ChangeCounts *ChangeCounts
+	// ReadConditionVersion covers the changes of ReadLog that ChangeCounts omits. There is none while it stays the same, and is not zero.
+	ReadConditionVersion func() uint64
 	// IsHeld reports whether the shard's leader must send no grant (rule 18).
 	IsHeld func(shard uint32) bool
 	// GetKnownIncarnations is the method of multiraft.Host.
@@ -85,6 +89,7 @@ func (p *Publisher) Announce() {
 	p.hub.mutex.Lock()
 	defer p.hub.mutex.Unlock()
 	p.hub.publishers[p.term.Shard] = p
+	p.hub.options.ChangeCounts[p.term.Shard].Add(1)
 	p.hub.queueLeadership(p.term, true)
 }
 
@@ -92,6 +97,7 @@ func (h *Hub) removePublisher(publisher *Publisher) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.publishers, publisher.term.Shard)
+	h.options.ChangeCounts[publisher.term.Shard].Add(1)
 	h.queueLeadership(publisher.term, false)
 }
 

@@ -72,7 +72,10 @@ func newHub() *Hub {
 	ownClock := new(clock.Clock)
 	majority, origin := clock.NewMajority(ownClock), ownClock.ReadOrigin()
 	majority.SetOrigin(clock.Interval{Earliest: origin, Latest: origin})
-	return NewHub(Options{Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler), IsHeld: func(uint32) bool { return false }})
+	return NewHub(Options{
+		Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler), IsHeld: func(uint32) bool { return false },
+		ChangeCounts: new(ChangeCounts), ReadConditionVersion: func() uint64 { return 1 },
+	})
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {

@@ -1,26 +1,44 @@
 package follow
 
 import (
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
+// ChangeCounts has a counter for each shard. They are adjacent, so a round compares eight shards per cache line, and
+// reads the state of only those that may have changed (rule 19). See journal/single-barrier.md.
+type ChangeCounts [token.MaxShardCount]atomic.Uint64
+
+// unknownCount differs from every change count. A refusal has it, because nothing is counted when one ends.
+const unknownCount = math.MaxUint64
+
 // probeResponder answers the rounds of one stream.
 type probeResponder struct {
 	hub *Hub
-	// shards and byNumber have every shard that the stream has probed.
-	shards   []*probedShard
-	byNumber map[uint32]*probedShard
+	// shards has every shard that the stream has probed, and positions the index of each in it.
+	shards    []countedShard
+	positions map[uint32]int
+	// conditionVersion is that of the last round.
+	conditionVersion uint64
 	// sentIncarnations are those of the last response that had any.
 	sentIncarnations *multiraft.KnownIncarnations
 }
 
+type countedShard struct {
+	number uint32
+	// changeCount was read before the state that the last reply describes.
+	changeCount uint64
+	probed      *probedShard
+}
+
 type probedShard struct {
 	freshness.StandingProbe
-	number uint32
 	// logTail and voters are those of the last reply. A recovery can replace them without appending to the log.
 	logTail *LogTail
 	voters  []uint64
@@ -29,56 +47,88 @@ type probedShard struct {
 // NewProbeResponder returns a function that answers one gateway's requests, one at a time. The gateway must read the
 // responses in that order. Each log is read after the request has arrived (rule 13).
 func (h *Hub) NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
-	return (&probeResponder{hub: h, byNumber: make(map[uint32]*probedShard)}).answerRequest
+	return (&probeResponder{hub: h, positions: make(map[uint32]int)}).answerRequest
 }
 
 func (r *probeResponder) answerRequest(request *nodepb.LogProbeRequest) *nodepb.LogProbeResponse {
-	shards := r.replaceProbes(request.GetProbes())
-	if request.GetRound() != 0 {
-		shards = r.shards
-	}
+	options, response := &r.hub.options, &responseBuilder{LogProbeResponse: nodepb.LogProbeResponse{Round: request.GetRound()}}
 	// A gateway whose clocks were paused decides expiry by the time of the responses that it counts.
-	isTimeKnown := r.hub.options.MajorityTime.IsKnown()
-	response, byteCount := &nodepb.LogProbeResponse{Round: request.GetRound()}, 0
-	for _, probed := range shards {
-		if reply := r.answerProbe(probed, isTimeKnown && byteCount < maxResponseBytes); reply != nil {
-			probe := probed.GetProbe()
-			reply.Shard, reply.HolderId, reply.Number = probed.number, uint64(probe.Holder), probe.Number
-			response.Replies, byteCount = append(response.Replies, reply), byteCount+len(reply.GetChanges())
+	response.isTimeKnown = options.MajorityTime.IsKnown()
+	for _, message := range request.GetProbes() {
+		if replaced := r.replaceProbe(message); replaced != nil && request.GetRound() == 0 {
+			r.appendReply(response, replaced)
 		}
 	}
-	if known := r.hub.options.GetKnownIncarnations(); known != r.sentIncarnations {
+	if request.GetRound() != 0 {
+		r.appendChangedReplies(response)
+	}
+	if known := options.GetKnownIncarnations(); known != r.sentIncarnations {
 		r.sentIncarnations, response.KnownIncarnations = known, known.ByStoreID
 	}
-	if isTimeKnown {
-		response.WallTime = r.hub.options.MajorityTime.Read().Earliest
+	if response.isTimeKnown {
+		response.WallTime = options.MajorityTime.Read().Earliest
 	}
-	return response
+	return &response.LogProbeResponse
 }
 
-func (r *probeResponder) replaceProbes(messages []*nodepb.LogProbe) (replaced []*probedShard) {
-	for _, message := range messages {
-		probed := r.byNumber[message.GetShard()]
-		if probed == nil {
-			probed = &probedShard{number: message.GetShard()}
-			r.byNumber[probed.number], r.shards = probed, append(r.shards, probed)
-		}
-		probed.Replace(freshness.Probe{
-			Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(),
-			Base: freshness.Position{Sequence: message.GetBaseSequence(), Hash: message.GetBaseHash()},
-			Term: message.GetTerm(), Received: message.GetReceivedSequence(),
-		})
-		replaced = append(replaced, probed)
+// responseBuilder is a response whose replies have byteCount bytes of changes so far.
+type responseBuilder struct {
+	nodepb.LogProbeResponse
+	isTimeKnown bool
+	byteCount   int
+}
+
+// replaceProbe returns nil for a shard that no cluster has. The result is valid until the next call.
+func (r *probeResponder) replaceProbe(message *nodepb.LogProbe) *countedShard {
+	number := message.GetShard()
+	if number >= token.MaxShardCount {
+		return nil
 	}
+	position, isKnown := r.positions[number]
+	if !isKnown {
+		position = len(r.shards)
+		r.positions[number], r.shards = position, append(r.shards, countedShard{number: number, probed: new(probedShard)})
+	}
+	replaced := &r.shards[position]
+	replaced.changeCount = unknownCount
+	replaced.probed.Replace(freshness.Probe{
+		Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(),
+		Base: freshness.Position{Sequence: message.GetBaseSequence(), Hash: message.GetBaseHash()},
+		Term: message.GetTerm(), Received: message.GetReceivedSequence(),
+	})
 	return replaced
 }
 
+func (r *probeResponder) appendChangedReplies(response *responseBuilder) {
+	version, counts := r.hub.options.ReadConditionVersion(), r.hub.options.ChangeCounts
+	readsAll := !response.isTimeKnown || version == 0 || version != r.conditionVersion
+	r.conditionVersion = version
+	for position := range r.shards {
+		if shard := &r.shards[position]; readsAll || shard.changeCount != counts[shard.number].Load() {
+			r.appendReply(response, shard)
+		}
+	}
+}
+
+// appendReply appends nothing if the shard's last reply still holds.
+func (r *probeResponder) appendReply(response *responseBuilder, shard *countedShard) {
+	shard.changeCount = r.hub.options.ChangeCounts[shard.number].Load()
+	if reply := r.answerProbe(shard.number, shard.probed, response.isTimeKnown && response.byteCount < maxResponseBytes); reply != nil {
+		probe := shard.probed.GetProbe()
+		reply.Shard, reply.HolderId, reply.Number = shard.number, uint64(probe.Holder), probe.Number
+		response.Replies, response.byteCount = append(response.Replies, reply), response.byteCount+len(reply.GetChanges())
+	}
+	if shard.probed.IsRefused() {
+		shard.changeCount = unknownCount
+	}
+}
+
 // answerProbe returns nil if the shard's last reply still holds. It refuses unless mayAnswer is set.
-func (r *probeResponder) answerProbe(probed *probedShard, mayAnswer bool) *nodepb.ProbeReply {
-	if log, logTail := r.hub.options.ReadLog(probed.number); logTail != nil && mayAnswer {
+func (r *probeResponder) answerProbe(number uint32, probed *probedShard, mayAnswer bool) *nodepb.ProbeReply {
+	if log, logTail := r.hub.options.ReadLog(number); logTail != nil && mayAnswer {
 		state := freshness.LogState{
 			IsVouched: true, LastTerm: log.LastTerm, LastIndex: log.AppliedIndex + uint64(len(log.Entries)),
-			ReleasedFloor: r.hub.ReadReleasedFloor(probed.number, log.LastTerm),
+			ReleasedFloor: r.hub.ReadReleasedFloor(number, log.LastTerm),
 		}
 		if probed.IsCurrent(state) && logTail == probed.logTail && slices.Equal(log.Configuration.Voters, probed.voters) {
 			return nil

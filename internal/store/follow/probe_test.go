@@ -87,17 +87,25 @@ func TestRoundListsOnlyTheRepliesThatHaveChanged(t *testing.T) {
 	require.Empty(t, answerRound())
 	require.Len(t, answerRound(probe), 1, "a new probe always gets a reply")
 
+	changeCount := &voter.hub.options.ChangeCounts[0]
+	changeCount.Add(1)
+	require.Empty(t, answerRound(), "a count alone is no change")
+
+	changeCount.Add(1)
 	voter.log.Entries = []multiraft.Entry{{Term: 5, Data: []byte("two")}}
 	require.Equal(t, []string{"two"}, listNames(t, expectOneChange("an append")))
 	publisher := startPublisher(t, voter.hub, Term{Claim: multiraft.Claim{Term: 5}, Inherited: &logentry.Position{Sequence: 1}})
 	require.EqualValues(t, 1, expectOneChange("an election").GetReleasedFloor())
 	commitEntry(publisher, 2, nil)
 	require.EqualValues(t, 2, expectOneChange("a release").GetReleasedFloor())
+	changeCount.Add(1)
 	voter.log.Entries, voter.log.LastTerm = []multiraft.Entry{{Term: 6, Data: []byte("replaced")}}, 6
 	require.Equal(t, []string{"replaced"}, listNames(t, expectOneChange("another entry at the same index")))
+	changeCount.Add(1)
 	voter.log.Configuration.Voters = []uint64{1, 2}
 	require.Len(t, expectOneChange("other voters").GetVoters(), 2)
 
+	voter.hub.options.ReadConditionVersion = func() uint64 { return 2 }
 	readLog := voter.hub.options.ReadLog
 	voter.hub.options.ReadLog = func(uint32) (multiraft.UnappliedLog, *LogTail) { return multiraft.UnappliedLog{}, nil }
 	require.Empty(t, expectOneChange("a replica that cannot vouch").GetVoters())
@@ -105,6 +113,25 @@ func TestRoundListsOnlyTheRepliesThatHaveChanged(t *testing.T) {
 	require.NotEmpty(t, expectOneChange("a replica that vouches again").GetVoters())
 	voter.hub.options.MajorityTime = clock.NewMajority(new(clock.Clock))
 	require.Empty(t, expectOneChange("an unknown time").GetVoters())
+}
+
+func TestRoundReadsOnlyTheShardsThatMayHaveChanged(t *testing.T) {
+	voter, request := newProbeVoter(), &nodepb.LogProbeRequest{Round: 1}
+	for shard := range uint32(96) {
+		request.Probes = append(request.Probes, &nodepb.LogProbe{Shard: shard, BaseSequence: 1})
+	}
+	require.Len(t, voter.answer(request).GetReplies(), 96)
+	var readShards []uint32
+	readLog := voter.hub.options.ReadLog
+	voter.hub.options.ReadLog = func(shard uint32) (multiraft.UnappliedLog, *LogTail) {
+		readShards = append(readShards, shard)
+		return readLog(shard)
+	}
+	voter.hub.options.ChangeCounts[17].Add(1)
+	for range 3 {
+		voter.answer(&nodepb.LogProbeRequest{Round: 2})
+	}
+	require.Equal(t, []uint32{17}, readShards)
 }
 
 func TestRequestWithoutARoundGetsRepliesToItsOwnProbes(t *testing.T) {

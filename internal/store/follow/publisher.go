@@ -149,7 +149,10 @@ func (p *Publisher) notifySubscribers() {
 // release follows every other call of the freshness.Leader, under the same lock.
 func (p *Publisher) release(now time.Duration) {
 	released, deadline := p.leader.Release(now)
-	p.releasedFloor.Store(p.leader.GetReleasedFloor())
+	// Rule 19: probes must see the floor before anything is acknowledged.
+	if floor := p.leader.GetReleasedFloor(); p.releasedFloor.Swap(floor) != floor {
+		p.hub.options.ChangeCounts[p.term.Shard].Add(1)
+	}
 	if deadline < p.releaseDeadline {
 		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
 		p.releaseDeadline = deadline
