@@ -28,32 +28,31 @@ func (g *Gateway) NewConnectionChecker(ctx context.Context) *ConnectionChecker {
 func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
 	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
-	identified, err := c.admitRequest(ctx, authorization, bootID)
+	identified, err := c.identifyCaller(authorization, bootID)
 	if err != nil {
 		return nil, err
 	}
+	identified.gateway.paceSingleCheck(ctx, workPerHTTPRequest)
 	return identified.startCheck(tokenString, sendTime, requirement, storage).wait(ctx)
 }
 
-// StartCheck is Check that passes the result to responder instead of waiting for it. The strings and storage must stay
+// StartCheck is Check that passes the result to responder instead of waiting for it, and is not paced. The strings and storage must stay
 // unchanged until then.
-func (c *ConnectionChecker) StartCheck(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
+func (c *ConnectionChecker) StartCheck(_ context.Context, authorization, bootID []string, tokenString string, sendTime int64,
 	requirement registry.Requirement, storage *tessalyv1.CheckResponse, responder CheckResponder,
 ) {
-	identified, err := c.admitRequest(ctx, authorization, bootID)
+	identified, err := c.identifyCaller(authorization, bootID)
 	if err != nil {
 		responder.Respond(nil, err)
 		return
 	}
+	identified.gateway.metrics.checkRate.countMessage(1)
 	identified.startCheck(tokenString, sendTime, requirement, storage).respondLater(responder)
 }
 
-func (c *ConnectionChecker) admitRequest(ctx context.Context, authorization, bootID []string) (caller, error) {
+func (c *ConnectionChecker) identifyCaller(authorization, bootID []string) (caller, error) {
 	identified := c.peer
 	identified.readBootID(bootID)
 	err := identified.readAuthorization(authorization)
-	if err == nil {
-		identified.gateway.paceSingleCheck(ctx, workPerHTTPRequest)
-	}
 	return identified, err
 }
