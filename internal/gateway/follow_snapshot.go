@@ -38,6 +38,8 @@ type snapshotLoader struct {
 	loadCount prometheus.Counter
 	// stallTimes has the time.Time of the last snapshotChunkTimeout, by store ID.
 	stallTimes sync.Map
+	// evictionMutex is held for a step of an eviction and its pause.
+	evictionMutex sync.Mutex
 }
 
 // keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
@@ -46,10 +48,7 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		if l.tryLoad(ctx, target, attempt) {
 			attempt = -1
-			select {
-			case <-target.reloadSignal:
-			case <-ctx.Done():
-			}
+			l.evictUntilReload(ctx, target)
 		}
 		select {
 		case <-time.After(snapshotRetryInterval):
@@ -114,6 +113,7 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 		if isExcluded = witnessed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < witnessed.sequence {
 			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), witnessed.sequence)
 		}
+		loaded.StartHorizon(l.readEarliestTime(), first.GetPosition().GetSequence())
 		return nil
 	})
 	if err == nil && isExcluded && loaded.GetEpoch() == epoch {

@@ -71,7 +71,7 @@ func (g *Gateway) runDigestPasses(target *shard) {
 		g.digestScanSlot <- struct{}{}
 		startTime, digests := time.Now(), slices.Concat(pass.digestLists...)
 		slices.SortFunc(digests, func(left, right token.Digest) int { return bytes.Compare(left[:], right[:]) })
-		matches, err := target.findDigests(slices.Compact(digests))
+		matches, err := target.findDigests(slices.Compact(digests), g.readEarliestTime())
 		pass.matches, pass.err = matches, cmp.Or(freshnessErr, err)
 		close(pass.finished)
 		time.Sleep(min(time.Since(startTime), time.Second))
@@ -93,10 +93,12 @@ func (r *router) waitForCurrentIndex(target *shard) error {
 	return err
 }
 
-// findDigests holds the shard's lock for one partition at a time. It fails if the index is replaced meanwhile.
-func (s *shard) findDigests(digests []token.Digest) ([]token.ID, error) {
+// findDigests holds the shard's lock for one partition at a time. It fails if the index is replaced meanwhile, or has evicted
+// tokens that are unexpired at the time now.
+func (s *shard) findDigests(digests []token.Digest, now int64) ([]token.ID, error) {
 	s.mutex.RLock()
 	searched := s.index
+	isIncomplete := searched != nil && searched.LacksUnexpiredTokens(now)
 	s.mutex.RUnlock()
 	if searched == nil {
 		return nil, errNotFresh
@@ -110,6 +112,9 @@ func (s *shard) findDigests(digests []token.Digest) ([]token.ID, error) {
 		if !isCurrent {
 			return search.Matches, errNotFresh
 		}
+	}
+	if isIncomplete {
+		return search.Matches, errNotFresh
 	}
 	return search.Matches, nil
 }

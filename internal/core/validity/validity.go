@@ -52,6 +52,8 @@ type TokenFacts struct {
 	Watermark token.Expiry
 	// QuarantinedThrough is the result of registry.GetQuarantinedThrough for the shard.
 	QuarantinedThrough uint64
+	// MayLackRows is true if the facts are from an index that may have evicted the token's row or its revocation as expired.
+	MayLackRows bool
 	// Exists is true if the token row exists. Otherwise the fields after Revoked are ignored.
 	Exists bool
 	// Revoked is true if a revocation names the token's ID.
@@ -102,6 +104,8 @@ func Decide(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.Inva
 func DecideRecord(facts *TokenFacts, now int64) (tessalyv1.CheckResult, tessalyv1.InvalidReason) {
 	reason := FindInvalidReason(facts, now)
 	switch {
+	case facts.MayLackRows && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED:
+		return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED
 	case facts.QuarantinedThrough != 0 && reason != tessalyv1.InvalidReason_INVALID_REASON_EXPIRED &&
 		(!facts.Exists || facts.CreatedSequence <= facts.QuarantinedThrough):
 		return tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, tessalyv1.InvalidReason_INVALID_REASON_UNSPECIFIED

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"hash/maphash"
 	"iter"
 	"math"
 
@@ -51,7 +50,7 @@ func (e *accountEntry) getFacts() validity.AccountFacts {
 
 // accountTable is a chained hash table by name whose entries never move.
 type accountTable struct {
-	seed      maphash.Seed
+	hasher    hasher
 	entries   slab[accountEntry]
 	buckets   []accountReference
 	nameTails cellStore
@@ -62,7 +61,7 @@ type accountTable struct {
 	count    int
 }
 
-func (t *accountTable) hashName(name []byte) uint64 { return maphash.Bytes(t.seed, name) }
+func (t *accountTable) hashName(name []byte) uint64 { return t.hasher.hashBytes(name) }
 
 func (t *accountTable) getEntry(reference accountReference) *accountEntry {
 	return t.entries.get(uint32(reference))

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"hash/maphash"
 	"unsafe"
 
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -25,7 +24,7 @@ var aliasBlocks blockPool[aliasBlock]
 // aliasTable is a hash table by digest with linear probing, partitioned and resized like tokenTable. No entry is ever
 // removed. It allocates nothing before its first entry.
 type aliasTable struct {
-	seed       maphash.Seed
+	hasher     hasher
 	partitions []aliasPartition
 	blockCount int
 }
@@ -36,7 +35,7 @@ type aliasPartition struct {
 }
 
 func (t *aliasTable) hashDigest(digest token.Digest) uint64 {
-	return maphash.Comparable(t.seed, digest)
+	return t.hasher.hashKey(new(decodeUint128(digest[:])))
 }
 
 func (t *aliasTable) selectPartition(hash uint64) *aliasPartition {
@@ -71,7 +70,7 @@ func (t *aliasTable) find(digest token.Digest) aliasEntry {
 // findOrAdd returns the entry of an ID's digest. The caller must set one of its flags.
 func (t *aliasTable) findOrAdd(id token.ID, partitionCount int) *aliasEntry {
 	if t.partitions == nil {
-		t.seed, t.partitions = maphash.MakeSeed(), make([]aliasPartition, partitionCount)
+		t.hasher, t.partitions = newHasher(), make([]aliasPartition, partitionCount)
 	}
 	hash := t.hashDigest(id.Digest())
 	partition := t.selectPartition(hash)

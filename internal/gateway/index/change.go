@@ -24,11 +24,12 @@ type Change struct {
 	limits    registry.RateLimits
 	disabled  bool
 	// sequence is the created sequence of a record, or the sequence of a revocation or a quarantine.
-	sequence  uint64
-	watermark token.Expiry
-	epoch     uint64
-	aliasID   token.ID
-	lineage   Lineage
+	sequence   uint64
+	commitTime int64
+	watermark  token.Expiry
+	epoch      uint64
+	aliasID    token.ID
+	lineage    Lineage
 	// ruleRow is the encoded row of a federation rule, and rule its definition.
 	ruleRow []byte
 	rule    *tessalyv1.FederationRule
@@ -79,7 +80,7 @@ func (c *Change) DecodeRow(encodedKey, value []byte) error {
 	case logentry.KindTokenRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation, logentry.KindPrefixRevocation:
 		var row logentry.RevocationRow
 		err = row.UnmarshalVTUnsafe(value)
-		c.sequence = row.GetSequence()
+		c.sequence, c.commitTime = row.GetSequence(), row.GetCommitTime()
 	case logentry.KindAlias:
 		c.aliasID, err = logentry.DecodeAlias(key.TokenID, value)
 	case logentry.KindRecovery:

@@ -1,44 +1,46 @@
 package index
 
 import (
-	"encoding/binary"
-	"math"
 	"math/big"
 
 	"github.com/tessaly/registry/internal/core/token"
 )
 
 // DigestSearch finds the existing and the revoked tokens with any of several digests, whatever their expiry and slot, in one pass over an index.
+// It misses the tokens that were evicted; see horizon.
 //
-// The low half of a tokenKey is digest + expiry*multiplier. Divided by the multiplier, it therefore exceeds the divided
-// digest by the expiry, which is below 2^32.
+// A tokenKey is digest + locator*multiplier. Divided by the multiplier, it therefore exceeds the divided digest by the locator,
+// which is below 2^48.
 type DigestSearch struct {
 	// Matches grows with each step.
 	Matches []token.ID
 
 	index         *Index
-	inverse       uint64
+	inverse       uint128
 	nextPartition int
-	// candidates is keyed by the high 32 bits of a divided key, and hasCandidates by the high 16.
-	candidates    map[uint32][]token.Digest
+	// candidates is keyed by the high half of a divided key, and hasCandidates by the low 16 bits of that.
+	candidates    map[uint64][]token.Digest
 	hasCandidates [1 << 16]bool
 }
 
 // NewDigestSearch reads nothing that the index changes.
 func (x *Index) NewDigestSearch(digests []token.Digest) *DigestSearch {
-	search := &DigestSearch{index: x, candidates: make(map[uint32][]token.Digest, 2*len(digests))}
-	search.inverse = new(big.Int).ModInverse(new(big.Int).SetUint64(x.tokens.multiplierLow), new(big.Int).Lsh(big.NewInt(1), 64)).Uint64()
+	search := &DigestSearch{index: x, inverse: x.tokens.multiplier.invert(), candidates: make(map[uint64][]token.Digest, 2*len(digests))}
 	for _, digest := range digests {
-		high := uint32(search.divideLowHalf(digest[:]) >> 32)
-		for _, key := range [...]uint32{high, high + 1} {
-			search.candidates[key], search.hasCandidates[key>>16] = append(search.candidates[key], digest), true
+		high := decodeUint128(digest[:]).multiply(search.inverse).high
+		for _, key := range [...]uint64{high, high + 1} {
+			search.candidates[key], search.hasCandidates[uint16(key)] = append(search.candidates[key], digest), true
 		}
 	}
 	return search
 }
 
-func (s *DigestSearch) divideLowHalf(value []byte) uint64 {
-	return binary.LittleEndian.Uint64(value) * s.inverse
+// invert requires an odd value.
+func (a uint128) invert() uint128 {
+	value := new(big.Int).SetUint64(a.high)
+	value.Lsh(value, 64).Add(value, new(big.Int).SetUint64(a.low)).ModInverse(value, new(big.Int).Lsh(big.NewInt(1), 128))
+	high, low := value.DivMod(value, new(big.Int).Lsh(big.NewInt(1), 64), new(big.Int))
+	return uint128{low.Uint64(), high.Uint64()}
 }
 
 // ScanPartition takes the next step, and may run concurrently with Lookup. The index may change between two steps: a
@@ -47,7 +49,7 @@ func (s *DigestSearch) ScanPartition() (hasMore bool) {
 	partitions := s.index.tokens.partitions
 	for _, block := range partitions[s.nextPartition].blocks {
 		for position := range block {
-			if divided := s.divideLowHalf(block[position].key[:]); s.hasCandidates[divided>>48] {
+			if divided := block[position].key.multiply(s.inverse); s.hasCandidates[uint16(divided.high)] && !block[position].isFree() {
 				s.compareEntry(&block[position], divided)
 			}
 		}
@@ -56,14 +58,11 @@ func (s *DigestSearch) ScanPartition() (hasMore bool) {
 	return s.nextPartition < len(partitions)
 }
 
-func (s *DigestSearch) compareEntry(entry *tokenEntry, divided uint64) {
-	for _, digest := range s.candidates[uint32(divided>>32)] {
-		expiry := divided - s.divideLowHalf(digest[:])
-		if expiry > math.MaxUint32 || entry.flags&flagMask == 0 {
-			continue
-		}
-		id := digest.BuildID(token.Slot(binary.LittleEndian.Uint16(entry.key[digestSize:])), token.Expiry(expiry))
-		if key, _ := s.index.tokens.encodeID(&id); key == entry.key && !id.IsDigestID() {
+func (s *DigestSearch) compareEntry(entry *tokenEntry, divided uint128) {
+	for _, digest := range s.candidates[divided.high] {
+		locator := divided.low - decodeUint128(digest[:]).multiply(s.inverse).low
+		id := digest.BuildID(token.Slot(locator), token.Expiry(locator>>slotBits))
+		if key, _ := s.index.tokens.encodeID(&id); key == entry.key && !id.IsDigestID() && !id.IsWildcardID() {
 			s.Matches = append(s.Matches, id)
 		}
 	}

@@ -51,7 +51,7 @@ func BenchmarkDigestSearch(b *testing.B) {
 	x := New(1)
 	defer x.Free()
 	for number := range *benchmarkTokenCount {
-		x.tokens.setFlag(buildRandomID(number), flagExists)
+		x.tokens.setFlag(buildRandomID(number), flagExists, token.NoExpiry)
 	}
 	for _, digests := range [][]token.Digest{listDigests(1), listDigests(10_000)} {
 		b.Run(fmt.Sprint("digests=", len(digests)), func(b *testing.B) {

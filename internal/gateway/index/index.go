@@ -3,7 +3,6 @@
 package index
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -55,7 +54,7 @@ func New(shardCount uint32) *Index {
 			partitions: make([]tokenPartition, max(totalPartitionCount/shardCount, 1)),
 		},
 		accounts: accountTable{
-			seed:      maphash.MakeSeed(),
+			hasher:    newHasher(),
 			entries:   slab[accountEntry]{isOffHeap: true},
 			nameTails: newCellStore(),
 			overflow:  make(map[string]map[uint64]accountReference),
@@ -100,12 +99,11 @@ func (x *Index) Lookup(id *token.ID, record *Record, storage *Storage) freshness
 	}
 	*record = Record{Facts: validity.TokenFacts{Expiry: id.Expiry(), Watermark: x.watermark, QuarantinedThrough: x.quarantinedThrough}}
 	entry := x.tokens.find(&key, hash)
-	if entry == nil {
-		return dependencies
-	}
 	facts := &record.Facts
-	facts.Exists, facts.Revoked = entry.flags&flagExists != 0, entry.flags&flagRevoked != 0
-	if !facts.Exists {
+	if entry != nil {
+		facts.Exists, facts.Revoked = entry.flags&flagExists != 0, entry.flags&flagRevoked != 0
+	}
+	if facts.MayLackRows = x.mayLackRows(id, entry); !facts.Exists {
 		return dependencies
 	}
 	account := x.accounts.getEntry(entry.account)
@@ -169,9 +167,11 @@ func (x *Index) Apply(change *Change) {
 	case logentry.KindTokenRevocation:
 		if change.isDelete {
 			x.tokens.clearFlag(change.key.TokenID, flagRevoked)
-		} else if !change.key.TokenID.IsWildcardID() {
+		} else if change.key.TokenID.IsWildcardID() {
+			x.applyWildcard(change)
+		} else {
 			x.applyTombstone(change.key.TokenID)
-			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked)
+			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked, change.getExpiry())
 			x.releaseProfile(&entry.profile)
 		}
 	case logentry.KindAlias:
@@ -200,7 +200,7 @@ func (x *Index) applyToken(change *Change) {
 		x.rules.remove(change.key.TokenID)
 	} else {
 		var entry *tokenEntry
-		entry, existed = x.tokens.setFlag(change.key.TokenID, flagExists)
+		entry, existed = x.tokens.setFlag(change.key.TokenID, flagExists, change.getExpiry())
 		previous = *entry
 		x.fillToken(entry, change)
 	}

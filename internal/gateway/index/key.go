@@ -3,7 +3,6 @@ package index
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
 
 	"github.com/tessaly/registry/internal/core/token"
@@ -11,40 +10,83 @@ import (
 
 const (
 	digestSize = 16
-	slotSize   = 2
+	slotBits   = 16
+	// locatorBits is the size of an ID's expiry and slot together.
+	locatorBits = 32 + slotBits
 )
 
-// tokenKey stands for a token.ID in the table, and is shorter by the four bytes of the expiry. It is the 128-bit sum
-// digest + expiry*multiplier, followed by the slot. A caller can choose any ID, but does not know the multiplier. So two
-// IDs with one expiry never share a key, and two with different expiries do with a probability of at most 2^-96.
-type tokenKey [digestSize + slotSize]byte
+// uint128 is an integer modulo 2^128.
+type uint128 struct{ low, high uint64 }
 
-// keyEncoder holds the secrets of one table, which never leave the process.
+func decodeUint128(littleEndian []byte) uint128 {
+	return uint128{binary.LittleEndian.Uint64(littleEndian), binary.LittleEndian.Uint64(littleEndian[8:])}
+}
+
+func (a uint128) add(b uint128) uint128 {
+	low, carry := bits.Add64(a.low, b.low, 0)
+	return uint128{low, a.high + b.high + carry}
+}
+
+func (a uint128) multiply(b uint128) uint128 {
+	high, low := bits.Mul64(a.low, b.low)
+	return uint128{low, high + a.low*b.high + a.high*b.low}
+}
+
+func generateUint128() uint128 {
+	var random [digestSize]byte
+	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
+	return decodeUint128(random[:])
+}
+
+// tokenKey stands for a token.ID in the table, and is shorter by the six bytes of its locator: the expiry and the slot. It is
+// digest + locator*multiplier. A caller can choose any ID, but does not know the multiplier. So two IDs with one locator never
+// share a key, and two chosen IDs with different ones do with a probability of at most 2^-80.
+type tokenKey = uint128
+
+// keyEncoder holds the secrets of one table, which leave the process only in its checkpoint.
 type keyEncoder struct {
-	seed                          maphash.Seed
-	multiplierHigh, multiplierLow uint64
+	hasher
+	multiplier uint128
 }
 
 func newKeyEncoder() keyEncoder {
-	var random [digestSize]byte
-	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
-	return keyEncoder{
-		seed: maphash.MakeSeed(),
-		// An odd multiplier gives each expiry another product.
-		multiplierHigh: binary.LittleEndian.Uint64(random[8:]), multiplierLow: binary.LittleEndian.Uint64(random[:]) | 1,
-	}
+	multiplier := generateUint128()
+	// An odd multiplier gives each locator another product.
+	multiplier.low |= 1
+	return keyEncoder{hasher: newHasher(), multiplier: multiplier}
 }
 
 // encodeID returns the key of id and the key's hash.
 func (e *keyEncoder) encodeID(id *token.ID) (key tokenKey, hash uint64) {
-	digest, expiry := id[token.IDSize-digestSize:], uint64(id.Expiry())
-	high, low := bits.Mul64(expiry, e.multiplierLow)
-	low, carry := bits.Add64(low, binary.LittleEndian.Uint64(digest), 0)
-	high += expiry*e.multiplierHigh + binary.LittleEndian.Uint64(digest[8:]) + carry
-	binary.LittleEndian.PutUint64(key[:], low)
-	binary.LittleEndian.PutUint64(key[8:], high)
-	binary.LittleEndian.PutUint16(key[digestSize:], uint16(id.Slot()))
+	locator := uint128{low: binary.BigEndian.Uint64(id[:]) >> (64 - locatorBits)}
+	key = decodeUint128(id[token.IDSize-digestSize:]).add(locator.multiply(e.multiplier))
 	return key, e.hashKey(&key)
 }
 
-func (e *keyEncoder) hashKey(key *tokenKey) uint64 { return maphash.Comparable(e.seed, *key) }
+// hasher is a keyed hash function with wyhash's folded multiplication. Unlike a maphash.Seed, its secrets can be saved, so a
+// checkpoint's tables need no rehashing. A collision costs time only.
+type hasher struct{ input, output uint128 }
+
+func newHasher() hasher { return hasher{generateUint128(), generateUint128()} }
+
+func foldProduct(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
+}
+
+func (h *hasher) hashKey(key *uint128) uint64 {
+	return foldProduct(foldProduct(key.low^h.input.low, key.high^h.input.high)^h.output.low, h.output.high)
+}
+
+func (h *hasher) hashBytes(data []byte) uint64 {
+	state := foldProduct(uint64(len(data))^h.output.high, h.output.low)
+	for ; len(data) > digestSize; data = data[digestSize:] {
+		block := decodeUint128(data)
+		state = foldProduct(block.low^h.input.low, block.high^h.input.high^state)
+	}
+	var padded [digestSize]byte
+	copy(padded[:], data)
+	last := decodeUint128(padded[:])
+	last.high ^= state
+	return h.hashKey(&last)
+}

@@ -44,13 +44,13 @@ func TestKeyIsTheSumWithASecretMultiple(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		encoder, other, id := newKeyEncoder(), newKeyEncoder(), drawID(t)
-		require.NotEqual(t, encoder.multiplierHigh, other.multiplierHigh)
-		require.NotEqual(t, encoder.multiplierLow, other.multiplierLow)
-		sum := decodeInteger(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, encoder.multiplierLow), encoder.multiplierHigh))
+		require.NotEqual(t, encoder.multiplier.high, other.multiplier.high)
+		require.NotEqual(t, encoder.multiplier.low, other.multiplier.low)
+		sum := decodeInteger(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, encoder.multiplier.low), encoder.multiplier.high))
 		require.EqualValues(t, 1, sum.Bit(0))
-		sum.Mul(sum, big.NewInt(int64(id.Expiry()))).Add(sum, decodeInteger(id[token.IDSize-digestSize:]))
+		sum.Mul(sum, big.NewInt(int64(id.Expiry())<<slotBits|int64(id.Slot()))).Add(sum, decodeInteger(id[token.IDSize-digestSize:]))
 		sum.Mod(sum, new(big.Int).Lsh(big.NewInt(1), 8*digestSize))
 		key, _ := encoder.encodeID(&id)
-		require.Equal(t, sum.String(), decodeInteger(key[:digestSize]).String())
+		require.Equal(t, sum.String(), decodeInteger(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, key.low), key.high)).String())
 	})
 }

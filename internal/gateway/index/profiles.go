@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 	"unsafe"
 
 	"github.com/tessaly/registry/internal/core/registry"
@@ -25,7 +24,7 @@ const profileHeaderSize = uint(unsafe.Sizeof(profileHeader{}))
 
 // profileTable stores each distinct profile once.
 type profileTable struct {
-	seed    maphash.Seed
+	hasher  hasher
 	cells   cellStore
 	chains  chainTable
 	symbols symbolTable
@@ -34,7 +33,7 @@ type profileTable struct {
 }
 
 func newProfileTable() profileTable {
-	return profileTable{seed: maphash.MakeSeed(), cells: newCellStore(), symbols: symbolTable{seed: maphash.MakeSeed()}}
+	return profileTable{hasher: newHasher(), cells: newCellStore(), symbols: symbolTable{hasher: newHasher()}}
 }
 
 func (t *profileTable) getHeader(reference uint32) *profileHeader {
@@ -44,7 +43,7 @@ func (t *profileTable) getHeader(reference uint32) *profileHeader {
 func (t *profileTable) getLink(reference uint32) *uint32 { return &t.getHeader(reference).next }
 
 func (t *profileTable) computeHash(reference uint32) uint64 {
-	return maphash.Bytes(t.seed, t.readBody(reference))
+	return t.hasher.hashBytes(t.readBody(reference))
 }
 
 // readBody returns bytes that are valid until its next call.
@@ -70,7 +69,7 @@ func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateL
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(limits.RevocationsPerMinute)), limits.WriteBytesPerMinute)
 	t.encoded = lineage.appendVarints(encoded)
 	body := trimZeros(t.encoded[profileHeaderSize:])
-	hash := maphash.Bytes(t.seed, body)
+	hash := t.hasher.hashBytes(body)
 	reference := t.chains.getFirst(hash)
 	for reference != 0 && !bytes.Equal(t.readBody(reference), body) {
 		reference = *t.getLink(reference)

@@ -72,7 +72,10 @@ type Rule struct {
 // AppendRules adds the rules of one identity, revoked ones included. It may run concurrently with Lookup.
 func (x *Index) AppendRules(rules []Rule, identity Identity) []Rule {
 	for _, id := range x.rules.byIdentity[identity] {
-		rules = append(rules, x.getRule(id))
+		// The definition of an evicted rule stays until the sweep.
+		if rule := x.getRule(id); rule.Facts.Exists {
+			rules = append(rules, rule)
+		}
 	}
 	return rules
 }

@@ -7,8 +7,11 @@ import (
 
 // ApplySnapshotRow is Apply for a long run of rows, after which the caller must call FinishSnapshot before any other
 // method but Free. It only appends new tokens to their partitions. Inserting each would miss the cache, and move
-// it about six times as the partition grows.
+// it about six times as the partition grows. It skips the rows at or below the horizon.
 func (x *Index) ApplySnapshotRow(change *Change) {
+	if x.skipIfExpired(change) {
+		return
+	}
 	if change.key.Kind != logentry.KindToken || change.isDelete {
 		x.FinishSnapshot()
 	} else if entry := x.tokens.stage(&change.key.TokenID); entry != nil {
@@ -28,6 +31,7 @@ func (x *Index) FinishSnapshot() {
 		}
 		partition := &x.tokens.partitions[index]
 		partition.blocks, partition.count = append(partition.blocks, staged[index].blocks...), partition.count+staged[index].count
+		partition.earliestPeriod = 0
 		x.tokens.blockCount += len(staged[index].blocks)
 		for _, replaced := range x.tokens.resize(partition) {
 			x.releaseToken(&replaced)
@@ -49,7 +53,7 @@ func (t *tokenTable) stage(id *token.ID) *tokenEntry {
 		staged.blocks = append(staged.blocks, tokenBlocks.allocate())
 	}
 	entry := staged.getEntry(staged.count)
-	*entry = tokenEntry{key: key, flags: flagExists}
+	*entry = tokenEntry{key: key, expiryTag: t.horizon.computeTag(id.Expiry()), flags: flagExists}
 	staged.count++
 	return entry
 }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"hash/maphash"
 	"strings"
 )
 
@@ -15,7 +14,7 @@ type symbol struct {
 
 // symbolTable stores each distinct scope and audience of a shard once.
 type symbolTable struct {
-	seed      maphash.Seed
+	hasher    hasher
 	symbols   slab[symbol]
 	chains    chainTable
 	textBytes int
@@ -27,12 +26,12 @@ func measureText(text string) int { return (len(text) + 15) &^ 15 }
 func (t *symbolTable) getLink(reference uint32) *uint32 { return &t.symbols.get(reference).next }
 
 func (t *symbolTable) computeHash(reference uint32) uint64 {
-	return maphash.String(t.seed, t.symbols.get(reference).text)
+	return t.hasher.hashBytes([]byte(t.symbols.get(reference).text))
 }
 
 // findOrAdd copies a new text. The caller must then retain its symbol.
 func (t *symbolTable) findOrAdd(text string) uint32 {
-	hash := maphash.String(t.seed, text)
+	hash := t.hasher.hashBytes([]byte(text))
 	for reference := t.chains.getFirst(hash); reference != 0; reference = *t.getLink(reference) {
 		if t.symbols.get(reference).text == text {
 			return reference

@@ -27,6 +27,8 @@ const (
 // It is free if it has neither.
 type tokenEntry struct {
 	key tokenKey
+	// expiryTag is the result of horizon.computeTag.
+	expiryTag uint16
 	// flags holds flagExists, flagRevoked and the high bits of the created sequence.
 	flags       uint16
 	sequenceLow uint32
@@ -35,11 +37,6 @@ type tokenEntry struct {
 }
 
 func (e *tokenEntry) isFree() bool { return e.flags&flagMask == 0 }
-
-// hasKey rejects most other keys by eight bytes, without a call.
-func (e *tokenEntry) hasKey(key *tokenKey) bool {
-	return [8]byte(e.key[8:]) == [8]byte(key[8:]) && e.key == *key
-}
 
 func (e *tokenEntry) createdSequence() uint64 {
 	return uint64(e.flags&^flagMask)<<32 | uint64(e.sequenceLow)
@@ -60,6 +57,9 @@ type tokenTable struct {
 	// staged is nil, or holds for each partition a list of the entries that FinishSnapshot will add.
 	staged     []tokenPartition
 	blockCount int
+	horizon    horizon
+	// evictionPartition and evictionIndex are where EvictExpired continues.
+	evictionPartition, evictionIndex int
 }
 
 type tokenBlock [blockLength]tokenEntry
@@ -70,6 +70,8 @@ var tokenBlocks blockPool[tokenBlock]
 type tokenPartition struct {
 	blocks []*tokenBlock
 	count  int
+	// earliestPeriod is a lower bound of the entries' tags.
+	earliestPeriod period
 }
 
 func (p *tokenPartition) capacity() int { return len(p.blocks) * blockLength }
@@ -101,7 +103,7 @@ func (p *tokenPartition) nextIndex(index int) int {
 // probe returns the index of the entry for key, or of the free entry where it belongs.
 func (p *tokenPartition) probe(key *tokenKey, hash uint64) int {
 	index := p.computeInitialIndex(hash)
-	for entry := p.getEntry(index); !entry.isFree() && !entry.hasKey(key); entry = p.getEntry(index) {
+	for entry := p.getEntry(index); !entry.isFree() && entry.key != *key; entry = p.getEntry(index) {
 		index = p.nextIndex(index)
 	}
 	return index
@@ -119,9 +121,9 @@ func (t *tokenTable) find(key *tokenKey, hash uint64) *tokenEntry {
 	return nil
 }
 
-// setFlag sets one flag of the entry for id, which it creates if necessary, and reports whether the
+// setFlag sets one flag of the entry for id, which it creates with that expiry if necessary, and reports whether the
 // flag was already set. The entry is valid until the table's next change.
-func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSet bool) {
+func (t *tokenTable) setFlag(id token.ID, flag uint16, expiry token.Expiry) (entry *tokenEntry, wasSet bool) {
 	key, hash := t.encodeID(&id)
 	partition := t.selectPartition(hash)
 	if (partition.count+1)*100 > partition.capacity()*maxLoadPercent {
@@ -129,7 +131,8 @@ func (t *tokenTable) setFlag(id token.ID, flag uint16) (entry *tokenEntry, wasSe
 	}
 	entry = partition.getEntry(partition.probe(&key, hash))
 	if entry.isFree() {
-		entry.key = key
+		entry.key, entry.expiryTag = key, t.horizon.computeTag(expiry)
+		partition.earliestPeriod = min(partition.earliestPeriod, computePeriod(expiry))
 		partition.count++
 	}
 	wasSet = entry.flags&flag != 0
@@ -152,10 +155,14 @@ func (t *tokenTable) clearFlag(id token.ID, flag uint16) (previous tokenEntry, w
 	}
 	partition := t.selectPartition(hash)
 	t.removeAt(partition, partition.probe(&key, hash))
+	t.shrinkIfSparse(partition)
+	return previous, true
+}
+
+func (t *tokenTable) shrinkIfSparse(partition *tokenPartition) {
 	if partition.count*100 < partition.capacity()*minLoadPercent && computeBlockCount(partition.count) < len(partition.blocks) {
 		t.resize(partition)
 	}
-	return previous, true
 }
 
 // removeAt frees an entry and moves later entries of its probe run back, so no tombstone is needed.
