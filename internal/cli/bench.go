@@ -36,6 +36,7 @@ TESSALY_VAULT_CONFIG apply only together with --state-file.`,
 		newBenchCheckCommand(app),
 		newBenchWriteCommand(app),
 		newBenchRestoreCommand(app),
+		newBenchChurnCommand(app),
 		newBenchLoadCommand(app),
 		newBenchMergeCommand(app),
 	)
