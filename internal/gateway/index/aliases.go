@@ -88,9 +88,7 @@ func (t *aliasTable) findOrAdd(id token.ID, partitionCount int) *aliasEntry {
 func (t *aliasTable) grow(partition *aliasPartition) {
 	previous := partition.blocks
 	partition.blocks = make([]*aliasBlock, computeBlockCount(partition.count))
-	for index := range partition.blocks {
-		partition.blocks[index] = aliasBlocks.allocate()
-	}
+	aliasBlocks.allocateAll(partition.blocks)
 	for _, block := range previous {
 		for index := range block {
 			if entry := &block[index]; !entry.isFree() {

@@ -28,6 +28,19 @@ type blockPool[Block any] struct {
 func (p *blockPool[Block]) allocate() *Block {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.allocateLocked()
+}
+
+// allocateAll fills blocks. New ones are adjacent, so parallel loads rarely fault on the same huge page.
+func (p *blockPool[Block]) allocateAll(blocks []*Block) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := range blocks {
+		blocks[index] = p.allocateLocked()
+	}
+}
+
+func (p *blockPool[Block]) allocateLocked() *Block {
 	if last := len(p.free) - 1; last >= 0 {
 		block := p.free[last]
 		p.free = p.free[:last]

@@ -183,9 +183,7 @@ func (t *tokenTable) removeAt(partition *tokenPartition, hole int) {
 func (t *tokenTable) resize(partition *tokenPartition) (replaced []tokenEntry) {
 	previous := partition.blocks
 	partition.blocks = make([]*tokenBlock, computeBlockCount(partition.count))
-	for index := range partition.blocks {
-		partition.blocks[index] = tokenBlocks.allocate()
-	}
+	tokenBlocks.allocateAll(partition.blocks)
 	for _, block := range previous {
 		for index := range block {
 			if entry := &block[index]; !entry.isFree() {
