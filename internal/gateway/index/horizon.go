@@ -44,15 +44,20 @@ type horizon struct {
 	startPeriod period
 	// evictedThrough bounds the expiries of the evicted entries, and assumedThrough those of them at or below startPeriod.
 	evictedThrough, assumedThrough token.Expiry
+	// lateThrough bounds the expiries at or below startPeriod that were added after the start. The next period evicts those entries.
+	lateThrough token.Expiry
 	// latestWildcardTime bounds the commit times of the wildcard IDs that the table has had.
 	latestWildcardTime token.Expiry
 	// sequence is at least the index's when period last increased. No entry of a token that was created later has been evicted.
 	sequence uint64
 }
 
-// computeTag returns the low bits of the period at which a new entry is evicted. That is after the current one, so the
+// assignTag returns the low bits of the period at which a new entry is evicted. That is after the current one, so the
 // tokens that are issued after a backward step of the clocks stay.
-func (h *horizon) computeTag(expiry token.Expiry) uint16 {
+func (h *horizon) assignTag(expiry token.Expiry) uint16 {
+	if computePeriod(expiry) <= h.startPeriod {
+		h.lateThrough = max(h.lateThrough, expiry)
+	}
 	evictionPeriod := max(computePeriod(expiry), h.period+1)
 	if evictionPeriod-h.period > maxTagDistance {
 		return noTag
@@ -88,7 +93,7 @@ func (x *Index) raiseHorizon(unixNano int64, sequence uint64) {
 	h := &x.tokens.horizon
 	h.unixNano = max(h.unixNano, unixNano)
 	if reached := period(h.unixNano / int64(periodSeconds*time.Second)); reached > h.period {
-		h.period, h.sequence = reached, sequence
+		h.period, h.sequence, h.assumedThrough = reached, sequence, max(h.assumedThrough, h.lateThrough)
 	}
 }
 

@@ -171,6 +171,15 @@ func TestSnapshotSkipsExpiredRows(t *testing.T) {
 	require.Zero(t, x.tokenCount)
 }
 
+func TestTokenFromTheLogShowsAStartUnderFastClocks(t *testing.T) {
+	x := newTimedIndex(t, horizonStartTime.AddDate(1, 0, 0))
+	defer x.Free()
+	x.putToken(buildExpiringID(1, horizonStartTime.Add(time.Hour)), 1)
+	x.advanceTime(time.Minute)
+	require.Zero(t, x.tokenCount)
+	require.True(t, x.HasStartedAhead(horizonStartTime.UnixNano()))
+}
+
 // Another gateway had evicted the token when it was revoked by its SHA-256, so only the wildcard ID was revoked.
 func TestTokenWithARevokedDigestIsNotValidAfterABackwardStep(t *testing.T) {
 	x := newTimedIndex(t, horizonStartTime)

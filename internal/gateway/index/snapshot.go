@@ -53,7 +53,7 @@ func (t *tokenTable) stage(id *token.ID) *tokenEntry {
 		staged.blocks = append(staged.blocks, tokenBlocks.allocate())
 	}
 	entry := staged.getEntry(staged.count)
-	*entry = tokenEntry{key: key, expiryTag: t.horizon.computeTag(id.Expiry()), flags: flagExists}
+	*entry = tokenEntry{key: key, expiryTag: t.horizon.assignTag(id.Expiry()), flags: flagExists}
 	staged.count++
 	return entry
 }

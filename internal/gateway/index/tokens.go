@@ -27,7 +27,7 @@ const (
 // It is free if it has neither.
 type tokenEntry struct {
 	key tokenKey
-	// expiryTag is the result of horizon.computeTag.
+	// expiryTag is the result of horizon.assignTag.
 	expiryTag uint16
 	// flags holds flagExists, flagRevoked and the high bits of the created sequence.
 	flags       uint16
@@ -131,7 +131,7 @@ func (t *tokenTable) setFlag(id token.ID, flag uint16, expiry token.Expiry) (ent
 	}
 	entry = partition.getEntry(partition.probe(&key, hash))
 	if entry.isFree() {
-		entry.key, entry.expiryTag = key, t.horizon.computeTag(expiry)
+		entry.key, entry.expiryTag = key, t.horizon.assignTag(expiry)
 		partition.earliestPeriod = min(partition.earliestPeriod, computePeriod(expiry))
 		partition.count++
 	}
