@@ -106,9 +106,11 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 
 		c.waitForArchive(job.CloseTime)
 		c.requireReleasedVaultStatus(data)
-		c.requireEverySecond(data.Intervals)
+		c.requireEverySecond(data.Intervals, 1)
 		c.requireUnverifiedHistory(archive != lastReleaseArchive)
 		c.runVaultCommand(exitSuccess, "verify")
+
+		c.migrateToIndexFiles(data.Intervals)
 
 		// Whatever the upgrade has migrated, or written next to the old formats, must open too.
 		names := devcluster.ListNames(c.Manifest().Nodes)
@@ -249,9 +251,9 @@ func (c *modelCluster) requireUnverifiedHistory(isExpected bool) {
 	})
 }
 
-// requireEverySecond compares each copy's plan for every second of intervals with the model. It then restores to that
-// second, unless the model expects no change.
-func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
+// requireEverySecond compares each copy's plan for every second of intervals with the model. It then restores to
+// every restorePeriod-th of them, unless the model expects no change.
+func (c *modelCluster) requireEverySecond(intervals []restorableInterval, restorePeriod int) {
 	target, err := workload.LoadTarget(c.ClientConfigFile(), c.VaultClientConfigFile())
 	require.NoError(c.t, err)
 	copies := map[string]vaultv1.RestoreServiceClient{}
@@ -270,7 +272,7 @@ func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
 	}
 	// The oldest state is empty, so the second restore recreates every record.
 	slices.Reverse(instants[1:])
-	for _, instant := range instants {
+	for index, instant := range instants {
 		changes := c.model.listRestoreChanges(releasedPrefix, instant)
 		specification := client.Restore{Range: client.KeyRange{Prefix: releasedPrefix}, TargetTime: instant}.BuildSpecification()
 		for name, restores := range copies {
@@ -283,7 +285,7 @@ func (c *modelCluster) requireEverySecond(intervals []restorableInterval) {
 				[3]uint64{report.GetAccountsRecreated(), report.GetAccountsReverted(), report.GetAccountsRemoved()},
 				"copy=%s, target_time=%s: accounts to recreate, revert and remove", name, formatTime(instant))
 		}
-		if len(changes) > 0 {
+		if len(changes) > 0 && index%restorePeriod == 0 {
 			c.model.applyRestore(releasedPrefix, instant, c.restorePrefix(releasedPrefix, instant, "--allow-unchecked-image").CloseTime)
 			c.requireModelledContent("after the restore to "+formatTime(instant), c.operator)
 		}

@@ -12,17 +12,13 @@ import (
 	"github.com/tessaly/registry/internal/vault/setup"
 )
 
-// bucketIndexFraction is the size of the local index relative to the entries, if those are in a bucket. docs/sizing.md
-// has an eighth for the standard load, and small writes take more.
-const bucketIndexFraction = 0.25
-
 // listFillAlarms names the principal that wrote most if the free space would not last for fill_alarm_horizon. The stores
 // refuse no rate that the vault's size sustains, so only an operator can stop such a principal.
 func (s *Server) listFillAlarms() []*vaultv1.Alarm {
 	growth := s.archive.MeasureGrowth()
 	expectedBytes := float64(growth.ByteCount) * s.config.FillAlarmHorizon.Seconds() / history.GrowthWindow.Seconds()
 	if s.config.Storage.S3 != (setup.S3Storage{}) {
-		expectedBytes *= bucketIndexFraction
+		expectedBytes /= setup.EntryBytesPerLocalIndexByte
 	}
 	freeBytes := math.Inf(1)
 	for _, directory := range []string{s.config.DataDirectory, s.config.Storage.Directory} {

@@ -11,21 +11,22 @@ import (
 )
 
 var (
-	sequenceMetric = prometheus.NewDesc("tessaly_vault_archived_sequence", "Newest durable entry.", []string{"shard"}, nil)
-	lagMetric      = prometheus.NewDesc("tessaly_vault_lag_seconds", "Age of the newest durable entry's commit time.", []string{"shard"}, nil)
-	imageAgeMetric = prometheus.NewDesc("tessaly_vault_image_age_seconds", "Age of the newest image.", []string{"shard"}, nil)
-	flaggedMetric  = prometheus.NewDesc("tessaly_vault_flagged_entries_total", "Entries whose commit time disagrees with their receipt time.", []string{"shard", "flag"}, nil)
-	gapsMetric     = prometheus.NewDesc("tessaly_vault_gaps", "Gaps in this node's shards.", []string{"permanent"}, nil)
-	alarmsMetric   = prometheus.NewDesc("tessaly_vault_alarms", "Active alarms of this node.", []string{"type"}, nil)
-	readMetric     = prometheus.NewDesc("tessaly_vault_read_bytes_total", "Bytes that history queries have read.", []string{"source"}, nil)
-	freeMetric     = prometheus.NewDesc("tessaly_vault_free_bytes", "Free space on the data directory's file system.", nil, nil)
+	sequenceMetric  = prometheus.NewDesc("tessaly_vault_archived_sequence", "Newest durable entry.", []string{"shard"}, nil)
+	lagMetric       = prometheus.NewDesc("tessaly_vault_lag_seconds", "Age of the newest durable entry's commit time.", []string{"shard"}, nil)
+	imageAgeMetric  = prometheus.NewDesc("tessaly_vault_image_age_seconds", "Age of the newest image.", []string{"shard"}, nil)
+	flaggedMetric   = prometheus.NewDesc("tessaly_vault_flagged_entries_total", "Entries whose commit time disagrees with their receipt time.", []string{"shard", "flag"}, nil)
+	gapsMetric      = prometheus.NewDesc("tessaly_vault_gaps", "Gaps in this node's shards.", []string{"permanent"}, nil)
+	alarmsMetric    = prometheus.NewDesc("tessaly_vault_alarms", "Active alarms of this node.", []string{"type"}, nil)
+	readMetric      = prometheus.NewDesc("tessaly_vault_read_bytes_total", "Bytes that history queries have read.", []string{"source"}, nil)
+	remainingMetric = prometheus.NewDesc("tessaly_vault_remaining_manifests", "Manifests that a background job has yet to visit in its current pass.", []string{"shard", "task"}, nil)
+	freeMetric      = prometheus.NewDesc("tessaly_vault_free_bytes", "Free space on the data directory's file system.", nil, nil)
 )
 
 // statusCollector derives the metrics from the node's status at each scrape, so the two cannot disagree.
 type statusCollector struct{ server *Server }
 
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{sequenceMetric, lagMetric, imageAgeMetric, flaggedMetric, gapsMetric, alarmsMetric, readMetric, freeMetric} {
+	for _, description := range []*prometheus.Desc{sequenceMetric, lagMetric, imageAgeMetric, flaggedMetric, gapsMetric, alarmsMetric, readMetric, remainingMetric, freeMetric} {
 		descriptions <- description
 	}
 }
@@ -61,6 +62,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		if number != 0 {
 			emit(alarmsMetric, prometheus.GaugeValue, alarmCounts[vaultv1.AlarmType(number)], strings.ToLower(strings.TrimPrefix(name, "ALARM_TYPE_")))
 		}
+	}
+	for job, count := range c.server.archive.CountRemainingManifests() {
+		emit(remainingMetric, prometheus.GaugeValue, float64(count), strconv.Itoa(int(job.Shard)), job.Name)
 	}
 	storageBytes, indexBytes := c.server.archive.CountBytesRead()
 	emit(readMetric, prometheus.CounterValue, float64(storageBytes), "segments")

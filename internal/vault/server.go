@@ -139,7 +139,8 @@ func loadArchiveOptions(ctx context.Context, c *setup.Config) (history.Options, 
 	return history.Options{
 		Copy: c.GetSelf().Zone, Store: store, Keys: keys, FS: vfs.Default, Directory: c.DataDirectory,
 		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace), MaintenanceRate: int64(c.MaintenanceRate),
-		AcceptsLostManifests: c.AcceptsLostManifests,
+		AcceptsLostManifests: c.AcceptsLostManifests, StoreLocation: c.FormatStoreLocation(),
+		IndexCacheBytes: c.GetIndexCacheBytes(), ManifestsPerIndexFile: c.ManifestsPerIndexFile,
 	}, err
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +16,7 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 const (
@@ -91,20 +91,18 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 		coverage.HistoryStart = convertTime(intervals[0].FirstTime)
 	}
 	b.addTimeline(coverage)
-	for activity, err := range shard.ScanActivity(ctx, start, end) {
-		if err != nil {
-			return err
-		}
-		key := seriesKey{activity.GetPrincipal(), logentry.FormatOperation(activity.GetOperation())}
-		selected := seriesKey{cmp.Or(b.request.GetPrincipal(), key.principal), cmp.Or(b.request.GetOperation(), key.operation)}
-		if key == selected && strings.HasPrefix(activity.GetPrefix(), b.request.GetPrefix()) {
-			b.addBucket(key, &vaultv1.TimelineBucket{
-				Index:          uint32((activity.GetFirstCommitTime() - start) / int64(time.Second) / b.timeline.GetBucketSeconds()),
+	query := history.ActivityQuery{
+		StartSecond: b.request.GetStartSecond(), EndSecond: b.request.GetEndSecond(), BucketSeconds: b.timeline.GetBucketSeconds(),
+		Principal: b.request.GetPrincipal(), Prefix: b.request.GetPrefix(),
+	}
+	return shard.SumActivity(ctx, query, func(activity *vaultpb.Activity) {
+		if operation := logentry.FormatOperation(activity.GetOperation()); cmp.Or(b.request.GetOperation(), operation) == operation {
+			b.addBucket(seriesKey{activity.GetPrincipal(), operation}, &vaultv1.TimelineBucket{
+				Index:          uint32((activity.GetFirstCommitTime() - start) / int64(time.Second) / query.BucketSeconds),
 				OperationCount: activity.GetOperationCount(), FirstCommitTime: activity.GetFirstCommitTime(),
 			})
 		}
-	}
-	return nil
+	})
 }
 
 func (b *timelineBuilder) addTimeline(part *vaultv1.Timeline) {

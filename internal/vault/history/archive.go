@@ -1,8 +1,9 @@
 // Package history keeps the archived history of the shards that one vault node owns.
 //
 // The object store holds the truth: segments with the entries in arrival order, images, and one chain of
-// signed manifests per shard. A Pebble index, derived from those, orders every version of every row by name
-// and sequence. The state at sequence S consists of each row's newest version in [B, S], where B is the
+// signed manifests per shard. An index, derived from those, orders every version of every row by name and sequence. Each
+// interval of manifests has an immutable index file in the object store, and a local Pebble database has the rest.
+// The state at sequence S consists of each row's newest version in [B, S], where B is the
 // newest image at or before S, so a read costs the same whatever the age of S.
 //
 // Commit times and receipt times are Unix nanoseconds.
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/vault/indexfile"
 	"github.com/tessaly/registry/internal/vault/keyring"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/retention"
@@ -44,7 +46,9 @@ type Options struct {
 	// Copy is the name of the copy. Manifests of another copy are rejected.
 	Copy  string
 	Store objectstore.Store
-	Keys  *keyring.Keyring
+	// StoreLocation differs between any two object stores, so that moved objects are locked and held again.
+	StoreLocation string
+	Keys          *keyring.Keyring
 	// Directory, on FS, holds the index, the segments that are still open, and a checkpoint of each chain.
 	FS        vfs.FS
 	Directory string
@@ -54,8 +58,12 @@ type Options struct {
 	OwnsShard func(shard uint32) bool
 	// MinimumFreeBytes is the free space below which ingest stops, so that reads and expiry keep working.
 	MinimumFreeBytes uint64
-	// MaintenanceRate is the bytes per second that building images and pruning the index may read. Zero is unlimited.
+	// MaintenanceRate is the bytes per second that building images and index files may read. Zero is unlimited.
 	MaintenanceRate int64
+	// IndexCacheBytes bounds the local copies of parts of index files. With zero, there are none.
+	IndexCacheBytes int64
+	// ManifestsPerIndexFile is at most MaxManifestsPerIndexFile, which zero selects.
+	ManifestsPerIndexFile int
 	// AcceptsLostManifests opens a shard whose newest manifests the object store lacks, and signs their loss.
 	AcceptsLostManifests bool
 	// ReportProgress, if set, is told what Open is doing. It is called concurrently.
@@ -66,6 +74,8 @@ type Options struct {
 type Archive struct {
 	options            Options
 	index              *index
+	fileCache          *indexfile.Cache
+	progress           jobProgress
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter
@@ -99,7 +109,15 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 	if options.MaintenanceRate > 0 {
 		archive.maintenanceLimiter = rate.NewLimiter(rate.Limit(options.MaintenanceRate), maintenanceBurstBytes)
 	}
+	var getCacheLimit func(int64) int64
+	if options.IndexCacheBytes > 0 {
+		getCacheLimit = archive.computeCacheLimit
+	}
+	if archive.fileCache, err = indexfile.NewCache(options.FS, path.Join(options.Directory, cacheDirectory), getCacheLimit); err != nil {
+		return nil, errors.Join(err, index.close())
+	}
 	if err := archive.openShards(ctx); err != nil {
+		archive.fileCache.Close()
 		return nil, errors.Join(err, index.close())
 	}
 	return archive, nil
@@ -201,6 +219,7 @@ func (a *Archive) Close() error {
 			shard.head.closeFile()
 		}
 	}
+	a.fileCache.Close()
 	return a.index.close()
 }
 
@@ -228,6 +247,11 @@ func (a *Archive) computeStagingLimit() uint64 {
 		return math.MaxUint64
 	}
 	return (max(usage.AvailBytes, a.options.MinimumFreeBytes) - a.options.MinimumFreeBytes) / 2
+}
+
+// computeCacheLimit lets the cache of index files take at most half of the space that ingest would have without it.
+func (a *Archive) computeCacheLimit(usedBytes int64) int64 {
+	return min(a.options.IndexCacheBytes, usedBytes/2+int64(min(a.computeStagingLimit(), math.MaxInt64/2)))
 }
 
 // waitForMaintenanceRate returns once Options.MaintenanceRate allows byteCount more bytes.

@@ -52,7 +52,8 @@ func (v *verifier) resetForeignIndex(ctx context.Context) (indexed uint64, err e
 	if err != nil {
 		return 0, err
 	}
-	if indexed > 0 {
+	// An index that ends before the files may have records of aborted segments, which no replay would replace.
+	if files := v.segments.listFiles(); indexed > 0 && (len(files) == 0 || indexed >= files[len(files)-1].Interval.GetLastManifest()) {
 		if err = v.checkIndexedManifest(ctx, indexed, hash); !isDamage(err) {
 			return indexed, err
 		}
@@ -74,7 +75,9 @@ func (v *verifier) checkIndexedManifest(ctx context.Context, number uint64, hash
 	}
 	// An earlier release recorded no hash, and may have skipped any of the manifests.
 	state, _ := v.chain.getCommitted()
-	audit := &auditor{options: v.options, shard: v.number, state: state, checkSegment: v.checkSegmentIsIndexed}
+	audit := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		return v.checkSegmentIsIndexed(ctx, descriptor)
+	}}
 	if err := audit.run(ctx, state.GetFirstManifest(), number); err != nil || len(audit.damage) == 0 {
 		return err
 	}
@@ -82,12 +85,12 @@ func (v *verifier) checkIndexedManifest(ctx context.Context, number uint64, hash
 }
 
 // checkSegmentIsIndexed looks for a segment's descriptor and for its last frame of entries. It reads no object.
-func (v *verifier) checkSegmentIsIndexed(descriptor *vaultpb.Segment) error {
+func (v *verifier) checkSegmentIsIndexed(ctx context.Context, descriptor *vaultpb.Segment) error {
 	id := descriptor.GetHeader().GetId()
-	if _, err := v.segments.getDescriptor(id); err != nil || descriptor.GetImageId() != 0 {
+	if _, err := v.segments.getDescriptor(ctx, id); err != nil || descriptor.GetImageId() != 0 {
 		return err
 	}
-	frame, err := (&Reader{shardContext: v.shardContext}).findFrame(descriptor.GetLast().GetSequence())
+	frame, err := (&Reader{shardContext: v.shardContext, chain: v.chain, segments: v.segments}).findFrame(ctx, descriptor.GetLast().GetSequence())
 	if err == nil && frame.segmentID != id {
 		err = fmt.Errorf("%w: sequence=%d is indexed in segment=%016x, expected %016x", segment.ErrCorrupt, descriptor.GetLast().GetSequence(), frame.segmentID, id)
 	}

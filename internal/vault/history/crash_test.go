@@ -42,7 +42,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 	var crashes []crash
 	var current atomic.Pointer[history.Shard]
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	f := newFixture(t, 1, useFileSystem(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	f := newFixture(t, 1, useIndexFiles(4), useFileSystem(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isArchiveWrite(operation) {
 			point := crash{disk: disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})}
 			if shard := current.Load(); shard != nil {
@@ -58,6 +58,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 		f.write(5)
 		require.NoError(t, f.shard.BuildImage(t.Context()))
 		f.skip(5)
+		f.maintainIndexFiles()
 		f.backfill(f.shard.ListGaps()[0])
 		f.reopen()
 		current.Store(f.shard)
@@ -79,6 +80,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 			for _, gap := range recovered.shard.ListGaps() {
 				recovered.backfill(gap)
 			}
+			recovered.maintainIndexFiles()
 			recovered.requireState(head * 9 / 10)
 			recovered.requireState(f.log.GetHead().GetSequence())
 			recovered.requireIntact()

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/indexfile"
 	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -35,46 +35,63 @@ type snapshot struct {
 
 // cursor moves forward over rows, and within a row from the newest version to the oldest.
 type cursor struct {
-	index    *index
-	iterator *pebble.Iterator
-	// start and end are the bounds of iterator.
-	start, end []byte
+	iterator *indexView
+	// end is the upper bound of iterator.
+	end []byte
 	// row is the prefix of the current row's keys.
 	row       []byte
 	seekKey   []byte
 	bytesRead int64
 	// writes is nil until skipUnwrittenRows needs it.
-	writes *pebble.Iterator
+	writes *indexfile.MergingIterator
 	// unwrittenRowCount counts the rows since the last one that was written between the snapshots.
 	unwrittenRowCount int
 }
 
-// scanRows calls visit at the first version of each row in [start, end). The rows are those of one instant,
-// at which the states at sequences were all restorable.
-func (r *Reader) scanRows(ctx context.Context, start, end []byte, sequences []uint64, visit func(*cursor, []snapshot) error) error {
+func (r *Reader) selectRow(rowKey []byte) keyRange {
+	prefix := appendRowPrefix(nil, r.number, rowKey)
+	return keyRange{start: prefix, end: logentry.PrefixEnd(prefix), isRow: true}
+}
+
+// scanRows calls visit at the first version of each row in keys. The rows are those of one instant, at which the states at
+// sequences were all restorable. If there are any, it may omit the versions that are in none of them and not between them.
+func (r *Reader) scanRows(ctx context.Context, keys keyRange, sequences []uint64, visit func(*cursor, []snapshot) error) error {
 	// The index runs ahead of the state when entries are added and behind it when they expire, so the state is
 	// read on both sides of the iterator's creation.
 	before := r.GetState()
-	iterator, err := r.archive.index.newIterator(start, end)
-	if err != nil {
-		return err
-	}
-	c := &cursor{index: r.archive.index, iterator: iterator, start: start, end: end}
-	defer func() {
-		c.index.bytesRead.Add(c.bytesRead)
-		if _ = iterator.Close(); c.writes != nil {
-			_ = c.writes.Close()
-		}
-	}()
-	snapshots, floor := make([]snapshot, len(sequences)), getFloor(r.GetState()).GetSequence()
+	snapshots, needed := make([]snapshot, len(sequences)), noSequences
 	for index, sequence := range sequences {
 		base, err := findBase(before, sequence)
-		if err != nil || base.GetPosition().GetSequence() < floor {
+		if err != nil {
 			return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 		}
 		snapshots[index] = snapshot{base: base.GetPosition().GetSequence(), sequence: sequence, imageID: base.GetId(), extent: findExtent(before, sequence)}
+		needed.extendTo(snapshots[index].base, sequence)
 	}
-	iterator.First()
+	if len(sequences) == 0 {
+		needed = allSequences
+	}
+	iterator, err := r.openView(ctx, before, keys, needed)
+	if err != nil {
+		return err
+	}
+	c := &cursor{iterator: iterator, end: keys.end}
+	defer c.close()
+	if len(sequences) > 0 && needed.first < getFloor(r.GetState()).GetSequence() {
+		return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequences[0])
+	}
+	return c.visitRows(ctx, snapshots, visit)
+}
+
+func (c *cursor) close() {
+	c.iterator.index.bytesRead.Add(c.bytesRead)
+	if _ = c.iterator.Close(); c.writes != nil {
+		_ = c.writes.Close()
+	}
+}
+
+func (c *cursor) visitRows(ctx context.Context, snapshots []snapshot, visit func(*cursor, []snapshot) error) error {
+	iterator := c.iterator
 	for rowCount := 0; iterator.Valid(); rowCount++ {
 		key := iterator.Key()
 		if len(key) <= tablePrefixSize+stampSize {
@@ -164,7 +181,7 @@ func (c *cursor) readSnapshot(at snapshot) (*Version, error) {
 
 func (c *cursor) readVersion() (*Version, error) {
 	var record vaultpb.VersionRecord
-	at, err := c.index.openRecord(c.iterator, &record)
+	at, err := c.iterator.openRecord(&record)
 	if err != nil {
 		return nil, err
 	}

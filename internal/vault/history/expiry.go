@@ -28,6 +28,7 @@ const overdueAge = 4 * 24 * time.Hour
 type expirer struct {
 	shardContext
 	chain            *manifestChain
+	segments         *segmentStore
 	locks            *lockExtender
 	maintenanceMutex *sync.Mutex
 
@@ -129,14 +130,15 @@ func (e *expirer) deleteExpiredObjects(ctx context.Context) error {
 		return nil
 	}
 	overdue, err := e.deleteManifests(ctx, 0, end)
-	if err == nil {
+	fileErr := e.segments.deleteExpiredFiles(ctx, end)
+	if err == nil && fileErr == nil {
 		e.deletedBelow = end
 	}
 	var laterErr error
 	if overdue > 0 {
 		e.deletionCursor, laterErr = e.deleteManifests(ctx, max(overdue, e.deletionCursor), end)
 	}
-	return errors.Join(slices.DeleteFunc([]error{err, laterErr}, func(err error) bool { return errors.Is(err, objectstore.ErrLocked) })...)
+	return errors.Join(slices.DeleteFunc([]error{err, laterErr, fileErr}, func(err error) bool { return errors.Is(err, objectstore.ErrLocked) })...)
 }
 
 // deleteManifests deletes the manifests in (after, end) and their segments, up to the first error. overdue is the
@@ -173,33 +175,39 @@ func (e *expirer) deleteManifest(ctx context.Context, manifest *signedManifest) 
 	return e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.DeleteExpired(ctx, object) })
 }
 
-// pruneIndex deletes the records below the floor, in one pass over the shard's keys.
+// pruneIndex deletes the local records below the floor, in one pass over the shard's keys.
 func (e *expirer) pruneIndex(ctx context.Context) error {
 	index, floor := e.archive.index, getFloor(e.chain.getState()).GetSequence()
 	if pruned, err := index.getCounter(e.number, counterPrunedSequence); err != nil || pruned >= floor {
 		return err
 	}
-	iterator, err := index.newIterator(appendTablePrefix(nil, e.number, tableAccountVersions), appendTablePrefix(nil, e.number, tableSegments))
+	if err := e.archive.deleteRecords(ctx, e.number, tableSegments, func(key, _ []byte) bool { return decodeKeySequence(key) < floor }); err != nil {
+		return err
+	}
+	return index.setCounter(e.number, counterPrunedSequence, floor)
+}
+
+// deleteRecords deletes the selected records of a shard's tables below endTable from the local index.
+func (a *Archive) deleteRecords(ctx context.Context, shard uint32, endTable byte, isSelected func(key, value []byte) bool) error {
+	index := a.index
+	iterator, err := index.newIterator(appendTablePrefix(nil, shard, tableAccountVersions), appendTablePrefix(nil, shard, endTable))
 	if err != nil {
 		return err
 	}
 	batch, byteCount := index.database.NewBatch(), 0
 	defer func() { _, _ = iterator.Close(), batch.Close() }()
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if decodeKeySequence(iterator.Key()) < floor {
+		if isSelected(iterator.Key(), iterator.Value()) {
 			err = batch.Delete(iterator.Key(), nil)
 		}
 		value := iterator.LazyValue()
 		if byteCount += len(iterator.Key()) + value.Len(); err == nil && byteCount >= pruneBatchSize {
-			err = errors.Join(batch.Commit(pebble.NoSync), index.checkWritable(), e.archive.waitForMaintenanceRate(ctx, byteCount))
+			err = errors.Join(batch.Commit(pebble.NoSync), index.checkWritable(), a.waitForMaintenanceRate(ctx, byteCount))
 			batch.Reset()
 			byteCount = 0
 		}
 	}
-	if err := errors.Join(err, iterator.Error(), batch.Commit(pebble.NoSync)); err != nil {
-		return err
-	}
-	return index.setCounter(e.number, counterPrunedSequence, floor)
+	return errors.Join(err, iterator.Error(), batch.Commit(pebble.NoSync))
 }
 
 // decodeKeySequence returns the sequence in a key of a version, frame or activity table.

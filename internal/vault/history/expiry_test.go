@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 type lockingStore struct {
 	objectstore.Store
 	getTime func() time.Time
+	mutex   sync.Mutex
 	locks   map[string]time.Time
 }
 
@@ -28,6 +30,8 @@ func (s *lockingStore) Create(ctx context.Context, name string, source objectsto
 }
 
 func (s *lockingStore) ExtendLock(_ context.Context, object objectstore.Object, retainUntil time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if retainUntil.After(s.locks[object.Name]) {
 		s.locks[object.Name] = retainUntil
 	}

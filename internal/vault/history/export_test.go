@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessaly/registry/internal/vault/indexfile"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -56,7 +57,7 @@ func (s *Shard) WriteUncheckedImage(ctx context.Context, rows RowBatches) error 
 
 // SetIndexedManifestNumber records the indexed manifest without its hash, as an earlier release did.
 func (s *Shard) SetIndexedManifestNumber(number int) error {
-	return s.archive.index.setCounter(s.number, counterIndexedManifest, uint64(number))
+	return s.archive.index.setCounter(s.number, counterFullyIndexedManifest, uint64(number))
 }
 
 // StartIndexFlush returns a channel that is closed when the index's memtable is written.
@@ -76,4 +77,35 @@ func (s *Shard) BuildSecondImage(ctx context.Context) error {
 			state.Images = slices.Insert(state.GetImages(), last, images[last])
 			return nil
 		}))
+}
+
+// FormatSegmentName returns the name of a segment's object.
+func FormatSegmentName(descriptor *vaultpb.Segment) string {
+	return locateSegmentObject(descriptor).Name
+}
+
+// CountLocalRecords counts the records of the shard's history in the local index.
+func (s *Shard) CountLocalRecords() (count int, err error) {
+	iterator, err := s.archive.index.newIterator(appendTablePrefix(nil, s.number, 0), appendTablePrefix(nil, s.number, tableSegments))
+	if err != nil {
+		return 0, err
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		count++
+	}
+	return count, iterator.Close()
+}
+
+// ReadWholeIndex reads every record of every index file, as queries would in time. It ignores the files that fail.
+func (s *Shard) ReadWholeIndex(ctx context.Context) error {
+	for _, file := range s.segments.listFiles() {
+		iterator := file.NewIterator(ctx, []byte{0xff, 0xff, 0xff}, nil)
+		for valid := iterator.SeekGE(nil); valid; {
+			valid = iterator.Next()
+		}
+		if err := errors.Join(iterator.Error(), iterator.Close()); err != nil && !errors.Is(err, indexfile.ErrUnavailable) {
+			return err
+		}
+	}
+	return nil
 }

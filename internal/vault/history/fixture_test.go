@@ -158,3 +158,13 @@ func putDocument(name string, document []byte, commitTime time.Time) *logentry.E
 		Operations: []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, Name: name, MutationCount: 1}},
 	}
 }
+
+func useIndexFiles(manifestCount int) func(*history.Options) {
+	return func(options *history.Options) {
+		options.ManifestsPerIndexFile, options.IndexCacheBytes = manifestCount, int64(manifestCount%2)<<15
+	}
+}
+
+func (f *fixture) maintainIndexFiles() {
+	require.NoError(f, f.shard.MaintainIndexFiles(f.Context(), day))
+}

@@ -16,6 +16,9 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+// commitTimeReadTimeout bounds the read of an index file for GetCommitTime.
+const commitTimeReadTimeout = 10 * time.Second
+
 // indexedFrame describes a frame of entries without reading it.
 type indexedFrame struct {
 	location
@@ -28,7 +31,7 @@ type indexedFrame struct {
 func (r *Reader) ResolveTime(ctx context.Context, instant int64) (sequence uint64, err error) {
 	for _, interval := range r.ListIntervals() {
 		if interval.FirstTime <= instant && instant <= interval.LastTime {
-			if sequence, err = r.searchTime(interval.FirstSequence, interval.LastSequence, instant); err == nil {
+			if sequence, err = r.searchTime(ctx, interval.FirstSequence, interval.LastSequence, instant); err == nil {
 				err = r.checkCommitTimes(ctx, instant, sequence)
 			}
 			return sequence, err
@@ -38,9 +41,9 @@ func (r *Reader) ResolveTime(ctx context.Context, instant int64) (sequence uint6
 }
 
 // searchTime returns the last sequence in (low, high] committed at or before instant, or low.
-func (r *Reader) searchTime(low, high uint64, instant int64) (uint64, error) {
+func (r *Reader) searchTime(ctx context.Context, low, high uint64, instant int64) (uint64, error) {
 	for low < high {
-		frame, err := r.findFrame(low + (high-low+1)/2)
+		frame, err := r.findFrame(ctx, low+(high-low+1)/2)
 		if err != nil {
 			return 0, err
 		}
@@ -62,28 +65,52 @@ func (r *Reader) searchTime(low, high uint64, instant int64) (uint64, error) {
 func (r *Reader) ScanActivity(ctx context.Context, start, end int64) iter.Seq2[*vaultpb.Activity, error] {
 	start, end = start-start%int64(time.Second), end-end%int64(time.Second)+int64(time.Second)-1
 	return NewScan(func(emit func(*vaultpb.Activity) error) error {
-		for _, extent := range r.GetState().GetExtents() {
-			after, err := r.searchTime(extent.GetAfter().GetSequence(), extent.GetLast().GetSequence(), start-1)
-			if err == nil {
-				err = r.scanExtentActivity(ctx, after, extent.GetLast().GetSequence(), start, end, emit)
-			}
-			if err != nil {
-				return err
-			}
+		state := r.GetState()
+		ranges, err := r.findEntryRanges(ctx, state, start, end)
+		for index := 0; err == nil && index < len(ranges); index++ {
+			err = r.scanRangeActivity(ctx, state, ranges[index], start, end, emit)
 		}
-		return nil
+		return err
 	})
 }
 
-func (r *Reader) scanExtentActivity(ctx context.Context, after, last uint64, start, end int64, emit func(*vaultpb.Activity) error) error {
-	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableActivity, after+1), encodeNumberKey(r.number, tableActivity, last+1))
+// findEntryRanges returns the archived entries with commit times in [start, end], each range extended to the end of its last frame.
+func (r *Reader) findEntryRanges(ctx context.Context, state *vaultpb.ShardState, start, end int64) (ranges []sequenceRange, err error) {
+	for _, extent := range state.GetExtents() {
+		after, last := extent.GetAfter().GetSequence(), extent.GetLast().GetSequence()
+		if start > extent.GetAfter().GetCommitTime() {
+			after, err = r.searchTime(ctx, after, last, start-1)
+		}
+		if err == nil && end < extent.GetLast().GetCommitTime() {
+			last, err = r.searchTime(ctx, after, last, end)
+		}
+		if err != nil {
+			return nil, err
+		} else if after == last {
+			continue
+		}
+		frame, err := r.findFrame(ctx, last)
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, sequenceRange{after + 1, min(frame.firstSequence+uint64(len(frame.commitTimes))-1, extent.GetLast().GetSequence())})
+	}
+	return ranges, nil
+}
+
+// scanRangeActivity reads the frames that end in sequences.
+func (r *Reader) scanRangeActivity(ctx context.Context, state *vaultpb.ShardState, sequences sequenceRange, start, end int64,
+	emit func(*vaultpb.Activity) error,
+) error {
+	keys := keyRange{start: encodeNumberKey(r.number, tableActivity, sequences.first), end: encodeNumberKey(r.number, tableActivity, sequences.last+1)}
+	iterator, err := r.openView(ctx, state, keys, sequences)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = iterator.Close() }()
-	for valid := iterator.First(); valid && ctx.Err() == nil; valid = iterator.Next() {
+	for ; iterator.Valid() && ctx.Err() == nil; iterator.Next() {
 		var record vaultpb.ActivityRecord
-		if _, err := r.archive.index.openRecord(iterator, &record); err != nil {
+		if _, err := iterator.openRecord(&record); err != nil {
 			return err
 		}
 		for _, activity := range record.GetActivities() {
@@ -118,14 +145,14 @@ func (r *Reader) readFrame(ctx context.Context, sequence uint64) (indexed indexe
 	if extent := findExtent(r.GetState(), sequence); extent == nil || sequence == extent.GetAfter().GetSequence() {
 		return indexed, frame, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 	}
-	if indexed, err = r.findFrame(sequence); err != nil {
+	if indexed, err = r.findFrame(ctx, sequence); err != nil {
 		return indexed, frame, err
 	}
-	reader, err := r.segments.getReader(indexed.segmentID)
+	reader, err := r.segments.getReader(ctx, indexed.segmentID)
 	if err == nil {
 		frame, err = reader.ReadFrame(ctx, indexed.offset)
 	}
-	return indexed, frame, r.segments.reportReadError(indexed.segmentID, err)
+	return indexed, frame, r.segments.reportReadError(ctx, indexed.segmentID, err)
 }
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.
@@ -154,7 +181,9 @@ func (r *Reader) GetCommitTime(sequence uint64) (int64, error) {
 	} else if findExtent(state, sequence) == nil {
 		return 0, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 	}
-	frame, err := r.findFrame(sequence)
+	ctx, cancel := context.WithTimeout(context.Background(), commitTimeReadTimeout)
+	defer cancel()
+	frame, err := r.findFrame(ctx, sequence)
 	if err != nil {
 		return 0, err
 	}
@@ -170,15 +199,16 @@ func (r *Reader) CheckPosition(ctx context.Context, position *logentry.Position)
 	return checkSamePosition(position, archived)
 }
 
-func (r *Reader) findFrame(sequence uint64) (indexedFrame, error) {
-	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableFrames, sequence), appendTablePrefix(nil, r.number, tableFrames+1))
+func (r *Reader) findFrame(ctx context.Context, sequence uint64) (indexedFrame, error) {
+	keys := keyRange{start: encodeNumberKey(r.number, tableFrames, sequence), end: appendTablePrefix(nil, r.number, tableFrames+1)}
+	iterator, err := r.openView(ctx, r.GetState(), keys, sequenceRange{sequence, sequence})
 	if err != nil {
 		return indexedFrame{}, err
 	}
 	defer func() { _ = iterator.Close() }()
-	if iterator.First() {
+	if iterator.Valid() {
 		var record vaultpb.FrameRecord
-		at, err := r.archive.index.openRecord(iterator, &record)
+		at, err := iterator.openRecord(&record)
 		if err != nil {
 			return indexedFrame{}, err
 		}

@@ -59,7 +59,7 @@ func FuzzDeriveRecords(f *testing.F) {
 			return
 		}
 		frame := decodedFrame{Frame: segment.Frame{Items: []segment.Item{{Offset: 16, Data: encoded}}}, entries: []*logentry.Entry{entry}}
-		records, err := (&index{cipher: valueCipher}).deriveRecords(nil, frame)
+		records, err := deriveRecords(valueCipher, nil, frame)
 		require.NoError(t, err)
 		nonces := map[string]bool{}
 		for _, record := range records {

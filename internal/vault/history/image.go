@@ -199,9 +199,14 @@ func checkBeyondHead(position, head *logentry.Position) error {
 // writeImage commits one manifest per segment, and a last one that declares the image complete.
 func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBatches, update func(*vaultpb.ShardState)) error {
 	position := image.GetPosition()
-	if base, err := findBase(s.GetState(), position.GetSequence()); err == nil && base.GetPosition().GetSequence() == position.GetSequence() {
+	// Two images of one sequence have the same index keys, so either could hide the rows of the other.
+	if slices.ContainsFunc(s.GetState().GetImages(), func(listed *vaultpb.Image) bool {
+		return listed.GetPosition().GetSequence() == position.GetSequence()
+	}) {
 		return nil
 	}
+	s.segments.unfinishedImageCount.Add(1)
+	defer s.segments.unfinishedImageCount.Add(-1)
 	var err error
 	if image.Id, err = s.segments.allocateSegmentID(); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (s *Shard) compareImage(ctx context.Context, image *vaultpb.Image) error {
 	sequence := image.GetPosition().GetSequence()
 	start, end := s.getVersionBounds()
 	var chargedBytes int64
-	return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+	return s.scanRows(ctx, keyRange{start: start, end: end}, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 		// The cursor reaches an image's version before any other of the state at its sequence.
 		actual, err := c.readSnapshot(snapshot{base: sequence, sequence: sequence, imageID: image.GetId()})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -17,7 +18,7 @@ func (r *Reader) ReadUnorderedRows(ctx context.Context, sequence uint64) RowBatc
 	if err != nil || image.GetPosition().GetSequence() != sequence {
 		return r.ReadAllRows(ctx, sequence)
 	}
-	descriptors, err := r.listImageSegments(image)
+	descriptors, err := r.listImageSegments(ctx, image)
 	if err != nil || len(descriptors) != int(image.GetSegmentCount()) {
 		return r.ReadAllRows(ctx, sequence)
 	}
@@ -26,7 +27,7 @@ func (r *Reader) ReadUnorderedRows(ctx context.Context, sequence uint64) RowBatc
 			for offset := uint32(0); offset < descriptor.GetEndOffset(); {
 				rows, endOffset, err := r.readImageFrame(ctx, descriptor.GetHeader().GetId(), offset)
 				if err != nil {
-					return fmt.Errorf("read image: shard=%d sequence=%d: %w", r.number, sequence, r.segments.reportReadError(descriptor.GetHeader().GetId(), err))
+					return fmt.Errorf("read image: shard=%d sequence=%d: %w", r.number, sequence, r.segments.reportReadError(ctx, descriptor.GetHeader().GetId(), err))
 				}
 				if err := emit(rows); err != nil {
 					return err
@@ -40,23 +41,35 @@ func (r *Reader) ReadUnorderedRows(ctx context.Context, sequence uint64) RowBatc
 
 // listImageSegments returns the descriptors that the index has of image's segments, whose IDs follow the image's. Of a
 // descriptor only the header is authenticated, by its wrapped key.
-func (r *Reader) listImageSegments(image *vaultpb.Image) (descriptors []*vaultpb.Segment, err error) {
+func (r *Reader) listImageSegments(ctx context.Context, image *vaultpb.Image) (descriptors []*vaultpb.Segment, err error) {
 	iterator, err := r.archive.index.newIterator(encodeNumberKey(r.number, tableSegments, image.GetId()), appendTablePrefix(nil, r.number, tableSegments+1))
 	if err != nil {
 		return nil, err
 	}
-	for valid := iterator.First(); valid && err == nil && len(descriptors) < int(image.GetSegmentCount()); valid = iterator.Next() {
+	var ids []uint64
+	for valid := iterator.First(); valid && err == nil && len(ids) < int(image.GetSegmentCount()); valid = iterator.Next() {
 		descriptor := new(vaultpb.Segment)
 		if err = descriptor.UnmarshalVT(iterator.Value()); descriptor.GetImageId() == image.GetId() &&
 			descriptor.GetHeader().GetAfter().GetSequence() == image.GetPosition().GetSequence() {
-			descriptors = append(descriptors, descriptor)
+			ids = append(ids, descriptor.GetHeader().GetId())
 		}
 	}
-	return descriptors, errors.Join(err, iterator.Close())
+	for _, file := range r.segments.listFiles() {
+		for _, indexed := range file.Interval.GetSegments() {
+			if indexed.GetImageId() == image.GetId() && len(ids) < int(image.GetSegmentCount()) && !slices.Contains(ids, indexed.GetId()) {
+				ids = append(ids, indexed.GetId())
+			}
+		}
+	}
+	descriptors = make([]*vaultpb.Segment, len(ids))
+	return descriptors, errors.Join(err, iterator.Close(), visitInParallel(ids, func(index int, id uint64) (err error) {
+		descriptors[index], err = r.segments.getDescriptor(ctx, id)
+		return err
+	}))
 }
 
 func (r *Reader) readImageFrame(ctx context.Context, segmentID uint64, offset uint32) (rows []*logentry.Row, endOffset uint32, err error) {
-	reader, err := r.segments.getReader(segmentID)
+	reader, err := r.segments.getReader(ctx, segmentID)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -27,8 +27,11 @@ func TestImageIsSentWithoutAScanOfTheIndex(t *testing.T) {
 		f.write(10)
 	}
 	require.NoError(t, f.shard.BuildImage(t.Context()))
-	for _, removed := range [][]string{nil, {"/data"}} {
-		f.reopen(removed...)
+	for index, removed := range [][]string{nil, {"/data"}, nil} {
+		f.options.ManifestsPerIndexFile = 3
+		if f.reopen(removed...); index == 2 {
+			f.maintainIndexFiles()
+		}
 		_, before := f.archive.CountBytesRead()
 		for _, sequence := range []uint64{0, 20, 50, 80, 90} {
 			f.requireUnorderedRows(sequence)

@@ -40,38 +40,54 @@ const (
 	tableActivity
 	// tableSegments maps a segment ID to its vaultpb.Segment.
 	tableSegments
+	// tableCounters is only in the local index.
 	tableCounters
+	// tablePrincipalSummaries and tablePrefixSummaries are only in index files. They map the length of a principal, that
+	// principal, a prefix and an operation to a vaultpb.ActivitySeries. The first sums all prefixes.
+	tablePrincipalSummaries
+	tablePrefixSummaries
 )
 
 // Keys of tableCounters.
 const (
-	// counterIndexedManifest is the last manifest whose segment is indexed. That manifest's hash follows the number.
-	counterIndexedManifest uint64 = iota
+	// counterFullyIndexedManifest is the counterIndexedManifest of the releases without index files. It is deleted, so
+	// that such a release rebuilds the local index instead of taking it for complete.
+	counterFullyIndexedManifest uint64 = iota
 	// counterPrunedSequence is the sequence below which the index has no records.
 	counterPrunedSequence
 	// counterVerifiedManifest is the last manifest that VerifyNext has checked.
 	counterVerifiedManifest
 	// counterLastSegmentID is the last ID allocated for a segment or an image of the shard.
 	counterLastSegmentID
+	// counterIndexedManifest is the last manifest whose segment is indexed. That manifest's hash follows the number.
+	counterIndexedManifest
+	// counterFiledManifest is the last manifest whose records may have moved to an index file.
+	counterFiledManifest
+	// counterLockCursor and counterHoldCursor each hold a passCursor.
+	counterLockCursor
+	counterHoldCursor
 )
 
 const (
 	indexKeyContext = "tessaly index 2"
-	indexCacheSize  = 64 << 20
-	memTableSize    = 32 << 20
+	// indexCacheSize includes the memtables, which Pebble charges to the cache.
+	indexCacheSize = 384 << 20
+	memTableSize   = 32 << 20
 	// compactedSublevelCount flushes collect in level 0 for each compaction, because the index is written all the
 	// time and read seldom.
 	compactedSublevelCount = 8
 	tablePrefixSize        = 3
 	stampSize              = 8
 	locationSize           = 12
+	tagSize                = 16
 	replayFlushInterval    = 2 * time.Second
 )
 
 // dataKeyKey holds the wrapped key of the index's values. No shard has its prefix.
 var dataKeyKey = []byte{0xff, 0xff}
 
-// index is derived data, so it has no write-ahead log: a crash loses a suffix of its batches, and Open
+// index is the local index, which has the records that no index file has yet.
+// It is derived data, so it has no write-ahead log: a crash loses a suffix of its batches, and Open
 // replays the manifests after counterIndexedManifest. Values that describe history are encrypted and bound to
 // their keys, so without the vault's keys they can be neither read nor forged.
 type index struct {
@@ -198,14 +214,19 @@ func (x *index) setCounter(shard uint32, counter, value uint64) error {
 
 // getIndexedManifest returns an empty hash if an earlier release wrote the counter.
 func (x *index) getIndexedManifest(shard uint32) (number uint64, hash []byte, err error) {
-	value, err := x.get(encodeNumberKey(shard, tableCounters, counterIndexedManifest))
+	value, err := x.get(encodeNumberKey(shard, tableCounters, counterFullyIndexedManifest))
+	if value == nil && err == nil {
+		value, err = x.get(encodeNumberKey(shard, tableCounters, counterIndexedManifest))
+	}
 	number, size := binary.Uvarint(value)
 	return number, value[max(size, 0):], err
 }
 
 func (x *index) setIndexedManifest(manifest *signedManifest) error {
 	value := append(binary.AppendUvarint(nil, manifest.GetNumber()), manifest.computeHash()...)
-	return x.database.Set(encodeNumberKey(manifest.GetShard(), tableCounters, counterIndexedManifest), value, pebble.NoSync)
+	return errors.Join(
+		x.database.Set(encodeNumberKey(manifest.GetShard(), tableCounters, counterIndexedManifest), value, pebble.NoSync),
+		x.database.Delete(encodeNumberKey(manifest.GetShard(), tableCounters, counterFullyIndexedManifest), pebble.NoSync))
 }
 
 // saveReplayProgress is setIndexedManifest, and bounds the work that a crash loses to about replayFlushInterval.
@@ -233,20 +254,17 @@ func (x *index) newIterator(start, end []byte) (*pebble.Iterator, error) {
 	return x.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 }
 
-// appendSealed appends the value for key: its location, then the encrypted plaintext.
-func (x *index) appendSealed(value, key []byte, at location, plaintext []byte) []byte {
+// appendValue appends the value for key: its location, then the plaintext, encrypted unless valueCipher is nil.
+func appendValue(valueCipher cipher.AEAD, value, key []byte, at location, plaintext []byte) []byte {
 	value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(value, at.segmentID), at.offset)
-	return x.cipher.Seal(value, value[len(value)-locationSize:], plaintext, key)
+	if valueCipher == nil {
+		return append(value, plaintext...)
+	}
+	return valueCipher.Seal(value, value[len(value)-locationSize:], plaintext, key)
 }
 
-// openRecord authenticates and decodes the iterator's current value for a query.
-func (x *index) openRecord(iterator *pebble.Iterator, record interface{ UnmarshalVTUnsafe([]byte) error }) (location, error) {
-	at, plaintext, err := x.openValue(iterator)
-	if err != nil {
-		return location{}, err
-	}
-	x.bytesRead.Add(int64(locationSize + len(plaintext) + x.cipher.Overhead()))
-	return at, record.UnmarshalVTUnsafe(plaintext)
+func decodeLocation(value []byte) location {
+	return location{binary.BigEndian.Uint64(value), binary.BigEndian.Uint32(value[8:])}
 }
 
 func (x *index) openValue(iterator *pebble.Iterator) (at location, plaintext []byte, err error) {
@@ -256,7 +274,7 @@ func (x *index) openValue(iterator *pebble.Iterator) (at location, plaintext []b
 	}
 	if len(value) >= locationSize {
 		if plaintext, err := x.cipher.Open(nil, value[:locationSize], value[locationSize:], iterator.Key()); err == nil {
-			return location{binary.BigEndian.Uint64(value), binary.BigEndian.Uint32(value[8:])}, plaintext, nil
+			return decodeLocation(value), plaintext, nil
 		}
 	}
 	return location{}, nil, fmt.Errorf("%w: index record key=%x fails authentication; run vault verify", segment.ErrCorrupt, iterator.Key())

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,9 +56,10 @@ type decodedFrame struct {
 // frameIndexer derives the index records of one frame. The same frame always gives the same bytes, which
 // lets Verify compare the index with the signed data.
 type frameIndexer struct {
-	index   *index
-	header  *vaultpb.SegmentHeader
-	records []indexRecord
+	// valueCipher is nil for an index file, which is encrypted as a whole.
+	valueCipher cipher.AEAD
+	header      *vaultpb.SegmentHeader
+	records     []indexRecord
 	// buffer is the unused rest of the allocation that the records' bytes are cut from.
 	buffer, key, plaintext []byte
 }
@@ -69,8 +71,8 @@ type indexRecord struct {
 
 // deriveRecords returns a frame's records in key order, in which Pebble writes and reads them fastest. Of an entry's
 // mutations of one row, only the last has a record.
-func (x *index) deriveRecords(header *vaultpb.SegmentHeader, frame decodedFrame) ([]indexRecord, error) {
-	indexer := frameIndexer{index: x, header: header, records: make([]indexRecord, 0, 2*len(frame.Items))}
+func deriveRecords(valueCipher cipher.AEAD, header *vaultpb.SegmentHeader, frame decodedFrame) ([]indexRecord, error) {
+	indexer := frameIndexer{valueCipher: valueCipher, header: header, records: make([]indexRecord, 0, 2*len(frame.Items))}
 	if err := indexer.deriveFrameRecords(frame); err != nil {
 		return nil, err
 	}
@@ -80,9 +82,10 @@ func (x *index) deriveRecords(header *vaultpb.SegmentHeader, frame decodedFrame)
 	return slices.CompactFunc(indexer.records, func(left, right indexRecord) bool { return bytes.Equal(left.key, right.key) }), nil
 }
 
-// indexFrame writes the records of a frame in one batch.
-func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) error {
-	records, err := x.deriveRecords(header, frame)
+// indexFrame writes the records of a frame to the local index in one batch.
+func (s *segmentStore) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) error {
+	x := s.archive.index
+	records, err := deriveRecords(x.cipher, header, frame)
 	if err = cmp.Or(err, x.checkWritable()); err != nil {
 		return err
 	}
@@ -90,6 +93,7 @@ func (x *index) indexFrame(header *vaultpb.SegmentHeader, frame decodedFrame) er
 	for _, record := range records {
 		size += len(record.key) + len(record.value) + batchRecordOverhead
 	}
+	s.unfiledRecordBytes.Add(int64(size))
 	batch := x.database.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchSize))
 	defer func() { _ = batch.Close() }()
 	for _, record := range records {
@@ -135,8 +139,8 @@ func (f *frameIndexer) deriveFrameRecords(frame decodedFrame) error {
 	}
 	// Both locations lie in the frame's header, where no row key can.
 	last := frame.entries[len(frame.entries)-1].GetSequence()
-	f.emitSealed(encodeNumberKey(f.header.GetShard(), tableFrames, last), frame.Offset, mustMarshal(times))
-	f.emitSealed(encodeNumberKey(f.header.GetShard(), tableActivity, last), frame.Offset+1, mustMarshal(summarizeActivity(frame.entries)))
+	f.emitRecord(encodeNumberKey(f.header.GetShard(), tableFrames, last), frame.Offset, mustMarshal(times))
+	f.emitRecord(encodeNumberKey(f.header.GetShard(), tableActivity, last), frame.Offset+1, mustMarshal(summarizeActivity(frame.entries)))
 	return nil
 }
 
@@ -193,14 +197,14 @@ func (f *frameIndexer) emitVersion(item segment.Item, rowKey, rowValue []byte, a
 	f.plaintext = slices.Grow(f.plaintext[:0], size)[:size]
 	_, _ = record.MarshalToSizedBufferVT(f.plaintext) // The generated encoder has no failure case.
 	f.key = binary.BigEndian.AppendUint64(appendRowPrefix(f.key[:0], f.header.GetShard(), rowKey), uint64(at))
-	f.emitSealed(f.key, findOffset(item, rowKey), f.plaintext)
+	f.emitRecord(f.key, findOffset(item, rowKey), f.plaintext)
 }
 
-func (f *frameIndexer) emitSealed(key []byte, offset uint32, plaintext []byte) {
-	if size := len(key) + locationSize + len(plaintext) + f.index.cipher.Overhead(); size > cap(f.buffer) {
+func (f *frameIndexer) emitRecord(key []byte, offset uint32, plaintext []byte) {
+	if size := len(key) + locationSize + len(plaintext) + tagSize; size > cap(f.buffer) {
 		f.buffer = make([]byte, 0, max(size, recordBufferSize))
 	}
-	encoded := f.index.appendSealed(append(f.buffer, key...), key, location{f.header.GetId(), offset}, plaintext)
+	encoded := appendValue(f.valueCipher, append(f.buffer, key...), key, location{f.header.GetId(), offset}, plaintext)
 	f.records, f.buffer = append(f.records, indexRecord{encoded[:len(key)], encoded[len(key):], offset}), encoded[len(encoded):]
 }
 

@@ -35,7 +35,7 @@ func (s *Shard) ReadRowsInKeyOrder(ctx context.Context, sequence uint64, fallbac
 
 func (s *Shard) scanRestorableKind(ctx context.Context, kind logentry.Kind, sequence uint64, emit func(*Version) error) error {
 	start, end := s.encodeNameBounds(tableAccountVersions, NameRange{})
-	return s.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+	return s.scanRows(ctx, keyRange{start: start, end: end}, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 		if key, _ := decodeRowPrefix(c.row); logentry.KindOf(key) != kind {
 			return nil
 		}
@@ -51,7 +51,7 @@ func (s *Shard) scanOtherKind(ctx context.Context, kind logentry.Kind, sequence 
 	start := append(appendTablePrefix(nil, s.number, tableOtherVersions), byte(kind))
 	hasFixedLength := kind == logentry.KindTokenRevocation || kind == logentry.KindTokenMarker || kind == logentry.KindAlias || kind == logentry.KindSecretID
 	var unsorted []*Version
-	for version, err := range s.scanVersions(ctx, start, logentry.PrefixEnd(start), sequence) {
+	for version, err := range s.scanVersions(ctx, keyRange{start: start, end: logentry.PrefixEnd(start)}, sequence) {
 		if err == nil && hasFixedLength {
 			err = emit(version)
 		} else if err == nil {

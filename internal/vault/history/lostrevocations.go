@@ -39,19 +39,18 @@ func (r *Reader) ScanRevocations(ctx context.Context, kind logentry.Kind, end ui
 		binary.BigEndian.PutUint32(first[:], uint32(expiredThrough)+1)
 		start = appendRowPrefix(nil, r.number, logentry.IDKey(kind, first))
 	}
-	return r.scanRevocationRange(ctx, kind, start, logentry.PrefixEnd(prefix), end)
+	return r.scanRevocationRange(ctx, kind, keyRange{start: start, end: logentry.PrefixEnd(prefix)}, end)
 }
 
 // ScanKeyRevocation is ScanRevocations for the row with a non-empty key.
 func (r *Reader) ScanKeyRevocation(ctx context.Context, key []byte, end uint64) iter.Seq2[Revocation, error] {
-	prefix := appendRowPrefix(nil, r.number, key)
-	return r.scanRevocationRange(ctx, logentry.KindOf(key), prefix, logentry.PrefixEnd(prefix), end)
+	return r.scanRevocationRange(ctx, logentry.KindOf(key), r.selectRow(key), end)
 }
 
 // ListRevocationKeys returns, in the order of ScanRevocations, the keys of one kind of which any version has a selected sequence.
 func (r *Reader) ListRevocationKeys(ctx context.Context, kind logentry.Kind, isSelected func(sequence uint64) bool) (keys [][]byte, err error) {
 	prefix := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
-	err = r.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+	err = r.scanRows(ctx, keyRange{start: prefix, end: logentry.PrefixEnd(prefix)}, nil, func(c *cursor, _ []snapshot) error {
 		for _, inRow := c.getStamp(); inRow; _, inRow = c.getStamp() {
 			version, err := c.readVersion()
 			if c.step(); err != nil {
@@ -69,10 +68,10 @@ func (r *Reader) ListRevocationKeys(ctx context.Context, kind logentry.Kind, isS
 	return keys, err
 }
 
-func (r *Reader) scanRevocationRange(ctx context.Context, kind logentry.Kind, startKey, endKey []byte, end uint64) iter.Seq2[Revocation, error] {
+func (r *Reader) scanRevocationRange(ctx context.Context, kind logentry.Kind, keys keyRange, end uint64) iter.Seq2[Revocation, error] {
 	return NewScan(func(emit func(Revocation) error) error {
 		state := r.GetState()
-		return r.scanRows(ctx, startKey, endKey, nil, func(c *cursor, _ []snapshot) error {
+		return r.scanRows(ctx, keys, nil, func(c *cursor, _ []snapshot) error {
 			var newest Revocation
 			var latestCommitTime int64
 			var revokerPrefixes, newestPrefixes []string
@@ -107,8 +106,8 @@ func (r *Reader) scanRevocationRange(ctx context.Context, kind logentry.Kind, st
 					newestPrefixes = row.GetRevokerPrefixes()
 				}
 			}
-			if newest.Key == nil {
-				return nil
+			if err := c.iterator.Error(); newest.Key == nil || err != nil {
+				return err
 			}
 			if newest.CommitTime < latestCommitTime || !slices.Equal(newestPrefixes, revokerPrefixes) {
 				value, err := (&logentry.RevocationRow{Sequence: newest.Sequence, CommitTime: latestCommitTime, RevokerPrefixes: revokerPrefixes}).MarshalVT()

@@ -19,6 +19,7 @@ import (
 // Subdirectories of Options.Directory.
 const (
 	indexDirectory      = "index"
+	cacheDirectory      = "cache"
 	stagingDirectory    = "staging"
 	checkpointDirectory = "checkpoints"
 )

@@ -84,7 +84,7 @@ func (r *Reader) scanChanges(ctx context.Context, start, end []byte, from, to ui
 	if from > to {
 		return fmt.Errorf("scan changes: from=%d is above to=%d", from, to)
 	}
-	return r.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
+	return r.scanRows(ctx, keyRange{start: start, end: end}, []uint64{from, to}, func(c *cursor, snapshots []snapshot) error {
 		change, changed, err := readChange(c, snapshots[0], snapshots[1])
 		if c.recordRow(changed, snapshots[0], snapshots[1]); err != nil || !changed {
 			return err
@@ -137,14 +137,14 @@ func (c *Change) countWrite(principal string) {
 // tokens, account documents, token documents), then UID and token ID. It reads no document.
 func (r *Reader) ScanState(ctx context.Context, names NameRange, sequence uint64) iter.Seq2[*Version, error] {
 	start, end := r.encodeNameBounds(tableAccountVersions, names)
-	return r.scanVersions(ctx, start, end, sequence)
+	return r.scanVersions(ctx, keyRange{start: start, end: end}, sequence)
 }
 
 // ScanAllRows yields every row of an indexed kind that exists at sequence: first those of ScanState, then
 // the others by kind, key length and key.
 func (r *Reader) ScanAllRows(ctx context.Context, sequence uint64) iter.Seq2[*Version, error] {
 	start, end := r.getVersionBounds()
-	return r.scanVersions(ctx, start, end, sequence)
+	return r.scanVersions(ctx, keyRange{start: start, end: end}, sequence)
 }
 
 // getVersionBounds returns the range of the index keys of every row's versions.
@@ -154,8 +154,7 @@ func (r *Reader) getVersionBounds() (start, end []byte) {
 
 // GetVersion returns the row with a non-empty key of any indexed kind at sequence.
 func (r *Reader) GetVersion(ctx context.Context, key []byte, sequence uint64) (version *Version, found bool, err error) {
-	prefix := appendRowPrefix(nil, r.number, key)
-	for version, err := range r.scanVersions(ctx, prefix, logentry.PrefixEnd(prefix), sequence) {
+	for version, err := range r.scanVersions(ctx, r.selectRow(key), sequence) {
 		return version, err == nil, err
 	}
 	return nil, false, nil
@@ -165,8 +164,8 @@ func (r *Reader) GetVersion(ctx context.Context, key []byte, sequence uint64) (v
 // version is included only if no archived entry accounts for its value.
 func (r *Reader) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
 	return NewScan(func(emit func(*Version) error) error {
-		prefix, state := appendRowPrefix(nil, r.number, key), r.GetState()
-		return r.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
+		state := r.GetState()
+		return r.scanRows(ctx, r.selectRow(key), nil, func(c *cursor, _ []snapshot) error {
 			return c.readHistory(state, emit)
 		})
 	})
@@ -194,8 +193,8 @@ func (c *cursor) readHistory(state *vaultpb.ShardState, emit func(*Version) erro
 			return err
 		}
 	}
-	if image == nil {
-		return nil
+	if err := c.iterator.Error(); image == nil || err != nil {
+		return err
 	}
 	return emit(image)
 }
@@ -215,9 +214,9 @@ func isInListedImage(state *vaultpb.ShardState, version *Version) bool {
 	return err == nil && base.GetPosition().GetSequence() == version.Sequence && version.document.segmentID > base.GetId()
 }
 
-func (r *Reader) scanVersions(ctx context.Context, start, end []byte, sequence uint64) iter.Seq2[*Version, error] {
+func (r *Reader) scanVersions(ctx context.Context, keys keyRange, sequence uint64) iter.Seq2[*Version, error] {
 	return NewScan(func(emit func(*Version) error) error {
-		return r.scanRows(ctx, start, end, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
+		return r.scanRows(ctx, keys, []uint64{sequence}, func(c *cursor, snapshots []snapshot) error {
 			version, err := c.readSnapshot(snapshots[0])
 			if version == nil || err != nil {
 				return err

@@ -22,10 +22,11 @@ func TestQueriesMatchModel(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, seed)
+			f := newFixture(t, seed, useIndexFiles(int(seed)))
 			f.write(5)
 			for range 60 {
 				runRandomStep(f)
+				f.maintainIndexFiles()
 				sequences := []uint64{f.random.Uint64N(f.log.GetHead().GetSequence()) + 1, f.random.Uint64N(f.log.GetHead().GetSequence()) + 1}
 				slices.Sort(sequences)
 				if checkSequence(f, sequences[0]) && checkSequence(f, sequences[1]) {

@@ -35,11 +35,11 @@ func (r *damageReports) clone() map[uint64]*SegmentDamageError {
 }
 
 // reportReadError returns err, the result of reading a segment. If that proves damage, it adds what is lost.
-func (s *segmentStore) reportReadError(segmentID uint64, err error) error {
+func (s *segmentStore) reportReadError(ctx context.Context, segmentID uint64, err error) error {
 	if !isDamage(err) {
 		return err
 	}
-	descriptor, descriptorErr := s.getDescriptor(segmentID)
+	descriptor, descriptorErr := s.getDescriptor(ctx, segmentID)
 	if descriptorErr != nil || descriptor.GetSize() == 0 || !isSegmentNeeded(s.chain.getState(), descriptor) {
 		return err
 	}

@@ -81,7 +81,10 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 	}
 	shard := a.newShard(number, time.Unix(0, tail.newest.GetCreateTime()), tail.newest, tail.getLastNumber()+1)
 	shard.chain.policyUnknownSince.Store(cmp.Or(tail.newest.GetState().GetPolicyUnknownSince(), tail.newest.GetCreateTime()))
-	if err = shard.replayManifests(ctx); err == nil {
+	if err = shard.segments.loadFiles(ctx); err == nil {
+		err = shard.replayManifests(ctx)
+	}
+	if err == nil {
 		err = shard.recoverStaging(ctx)
 	}
 	if err == nil {
@@ -96,7 +99,7 @@ func (a *Archive) openShard(ctx context.Context, number uint32) (*Shard, error) 
 	return shard, nil
 }
 
-// replayManifests indexes the segments that the index lacks. If one is damaged, the state stops claiming it
+// replayManifests indexes the segments that the local index and the index files lack. If one is damaged, the state stops claiming it
 // before any reader can see it.
 func (v *verifier) replayManifests(ctx context.Context) error {
 	state, last := v.chain.getCommitted()
@@ -104,20 +107,29 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The last manifest is always read, because it may have come from the checkpoint.
+	filed, err := v.raiseFiledManifest()
+	if err != nil {
+		return err
+	}
+	// The last manifest is always read, because it may have come from the checkpoint. Those through filed are read if
+	// their file has become unusable.
+	next := max(min(indexed+1, last), state.GetFirstManifest())
+	ranges := append(v.segments.listUnfiledRanges(state.GetFirstManifest(), min(filed, next-1)), v.segments.listUnfiledRanges(next, last)...)
 	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
 		return v.segments.indexSegment(ctx, descriptor)
 	}}
 	replay.recordProgress = func(manifest *signedManifest) error {
 		v.options.reportProgress("rebuilding the index: shard=%d manifest=%d last_manifest=%d", v.number, manifest.GetNumber(), last)
 		// After a crash, the next replay must find the damage again.
-		if len(replay.damage) > 0 {
+		if len(replay.damage) > 0 || manifest.GetNumber() < next {
 			return nil
 		}
 		return v.archive.index.saveReplayProgress(manifest)
 	}
-	if err := replay.run(ctx, max(min(indexed+1, last), state.GetFirstManifest()), last); err != nil {
-		return err
+	for _, unindexed := range ranges {
+		if err := replay.run(ctx, unindexed.first, unindexed.last); err != nil {
+			return err
+		}
 	}
 	// The indexed manifests are of another chain than the later ones.
 	if indexed > 0 && slices.ContainsFunc(replay.damage, func(damage Damage) bool { return errors.Is(damage.Err, errBrokenLink) }) {

@@ -78,7 +78,7 @@ func (r *Reader) listRecentRanges(ctx context.Context, sequence uint64, lost los
 	startTime := min(lastCommitTime, r.options.Clock.Now().UnixNano()) - int64(registry.RequestRetention)
 	for last := sequence; ; {
 		start := extent.GetAfter()
-		after, err := r.searchTime(start.GetSequence(), last, startTime)
+		after, err := r.searchTime(ctx, start.GetSequence(), last, startTime)
 		if err != nil {
 			return nil, err
 		}
@@ -170,7 +170,7 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 // replaceLostEntries returns the rest of a lost frame, from the first of fallbacks whose entries have the indexed commit times.
 // If none has them, each entry is nil and is added to lost: the state is intact, and refusing it would lose every write since this frame.
 func (r *Reader) replaceLostEntries(ctx context.Context, first uint64, fallbacks []EntryReader, lost lostRequestRows) ([][]byte, error) {
-	frame, err := r.findFrame(first)
+	frame, err := r.findFrame(ctx, first)
 	if err != nil {
 		return nil, err
 	}

@@ -27,19 +27,19 @@ func (f *frameIndexer) emitRevocation(item segment.Item, rowKey []byte, operatio
 	f.key = append(append(appendTablePrefix(f.key[:0], f.header.GetShard(), tableRevocations), name...), 0)
 	f.key = binary.BigEndian.AppendUint64(append(f.key, rowKey...), uint64(at))
 	// The key's first byte is the location of the row's version.
-	f.emitSealed(f.key, findOffset(item, rowKey)+1, nil)
+	f.emitRecord(f.key, findOffset(item, rowKey)+1, nil)
 }
 
 // CountRevocations counts the revocations of names, and of their tokens, that the archived entries in (from, to]
 // wrote. Both sequences must be restorable.
 func (r *Reader) CountRevocations(ctx context.Context, names NameRange, from, to uint64) (count uint64, err error) {
 	start, end := r.encodeNameBounds(tableRevocations, names)
-	err = r.scanRows(ctx, start, end, []uint64{from, to}, func(c *cursor, snapshots []snapshot) (err error) {
+	err = r.scanRows(ctx, keyRange{start: start, end: end}, []uint64{from, to}, func(c *cursor, snapshots []snapshot) (err error) {
 		c.advanceTo(stampEntry(to))
 		current, inRow := c.getStamp()
 		isWritten := inRow && current.getSequence() > from
 		if c.recordRow(isWritten, snapshots[0], snapshots[1]); isWritten {
-			_, _, err = c.index.openValue(c.iterator)
+			_, _, err = c.iterator.openValue()
 			count++
 		}
 		return err

@@ -5,9 +5,19 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
+)
+
+const (
+	// maxHistoryWindowBytes bounds the versions that ScanKeyHistoryForward holds in memory.
+	maxHistoryWindowBytes = 1 << 20
+	// versionOverhead is about the size of a Version.
+	versionOverhead = 256
 )
 
 // RowHistory is the result of ScanKeyHistory for one row.
@@ -41,7 +51,7 @@ func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) it
 			return nil
 		}
 		state := r.GetState()
-		return r.scanRows(ctx, start, end, nil, func(c *cursor, _ []snapshot) error {
+		return r.scanRows(ctx, keyRange{start: start, end: end}, nil, func(c *cursor, _ []snapshot) error {
 			key, _ := decodeRowPrefix(c.row)
 			if logentry.IsDocument(logentry.KindOf(key)) {
 				return nil
@@ -51,27 +61,58 @@ func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) it
 	})
 }
 
-// ScanKeyHistoryForward is ScanKeyHistory, oldest first.
+// ScanKeyHistoryForward is ScanKeyHistory, oldest first. The index can be read only newest first, so it reads a history that
+// exceeds maxHistoryWindowBytes twice: once to divide it into windows, and then window by window.
 func (r *Reader) ScanKeyHistoryForward(ctx context.Context, key []byte) iter.Seq2[*Version, error] {
 	return NewScan(func(emit func(*Version) error) error {
-		prefix, state := appendRowPrefix(nil, r.number, key), r.GetState()
-		return r.scanRows(ctx, prefix, logentry.PrefixEnd(prefix), nil, func(c *cursor, _ []snapshot) error {
-			var previous *Version
-			for c.iterator.Last(); c.iterator.Valid(); c.iterator.Prev() {
-				version, err := c.readVersion()
-				if err == nil && isArchived(state, version) {
-					if !version.FromImage || previous == nil || !previous.hasValueOf(version) {
-						err = emit(version)
-					}
-					previous = version
+		state := r.GetState()
+		versions, starts, err := r.readOldestWindow(ctx, state, key, 0, math.MaxUint64)
+		var previous *Version
+		for err == nil {
+			for _, version := range slices.Backward(versions) {
+				if !version.FromImage || previous == nil || !previous.hasValueOf(version) {
+					err = emit(version)
 				}
-				if err = cmp.Or(err, ctx.Err()); err != nil {
+				if previous, err = version, cmp.Or(err, ctx.Err()); err != nil {
 					return err
 				}
 			}
-			return nil
-		})
+			if len(starts) < 2 {
+				break
+			}
+			// A backfill may have added versions to the index, but not to state, so this is still one window.
+			versions, _, err = r.readOldestWindow(ctx, state, key, starts[len(starts)-2], starts[len(starts)-1])
+			starts = starts[:len(starts)-1]
+		}
+		return err
 	})
+}
+
+// readOldestWindow divides the archived versions with stamps in [start, end) into windows. It returns the versions of
+// the last one, newest first, and the first stamp of each.
+func (r *Reader) readOldestWindow(ctx context.Context, state *vaultpb.ShardState, key []byte, start, end stamp) (
+	versions []*Version, starts []stamp, err error,
+) {
+	err = r.scanRows(ctx, r.selectRow(key), nil, func(c *cursor, _ []snapshot) error {
+		byteCount := maxHistoryWindowBytes
+		for c.advanceTo(start); ; c.step() {
+			current, inRow := c.getStamp()
+			if !inRow || current >= end {
+				return nil
+			}
+			version, err := c.readVersion()
+			if err != nil {
+				return err
+			} else if !isArchived(state, version) {
+				continue
+			}
+			if byteCount >= maxHistoryWindowBytes {
+				versions, starts, byteCount = nil, append(starts, current), 0
+			}
+			versions, byteCount = append(versions, version), byteCount+versionOverhead+len(version.Key)+len(version.Value)
+		}
+	})
+	return versions, starts, err
 }
 
 // FindNewestValue returns the newest version of a row that is not a deletion, or nil.

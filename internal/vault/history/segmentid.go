@@ -33,7 +33,7 @@ func (s *segmentStore) recoverLastSegmentID() error {
 	if err != nil {
 		return err
 	}
-	if iterator.Last() {
+	if last = max(last, s.lastFileID); iterator.Last() {
 		last = max(last, binary.BigEndian.Uint64(iterator.Key()[tablePrefixSize:]))
 	}
 	// The object store may have aborted segments with the next IDs, which a crashed or rebuilt index does not know.

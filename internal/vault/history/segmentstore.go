@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,17 +24,24 @@ type segmentStore struct {
 	chain      *manifestChain
 	readDamage damageReports
 
+	// files is the result of listFiles. lastFileID is the highest ID that loadFiles has seen, which is above those of the files' segments.
+	files                atomic.Pointer[[]*intervalFile]
+	lastFileID           uint64
+	unfinishedImageCount atomic.Int32
+	// unfiledRecordBytes counts what this process has added to the local index since it last built a file.
+	unfiledRecordBytes atomic.Int64
+
 	readerMutex sync.Mutex
 	readers     map[uint64]*segment.Reader
 }
 
-func (s *segmentStore) getReader(segmentID uint64) (*segment.Reader, error) {
+func (s *segmentStore) getReader(ctx context.Context, segmentID uint64) (*segment.Reader, error) {
 	s.readerMutex.Lock()
-	defer s.readerMutex.Unlock()
-	if reader, found := s.readers[segmentID]; found {
-		return reader, nil
+	cached := s.readers[segmentID]
+	if s.readerMutex.Unlock(); cached != nil {
+		return cached, nil
 	}
-	descriptor, err := s.getDescriptor(segmentID)
+	descriptor, err := s.getDescriptor(ctx, segmentID)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +52,8 @@ func (s *segmentStore) getReader(segmentID uint64) (*segment.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
 	if len(s.readers) >= maxCachedReaders {
 		clear(s.readers)
 	}
@@ -64,15 +74,18 @@ func (s *segmentStore) readSegment(ctx context.Context, descriptor *vaultpb.Segm
 		s.readerMutex.Lock()
 		delete(s.readers, id)
 		s.readerMutex.Unlock()
-		if descriptor, err = s.getDescriptor(id); err != nil {
+		if descriptor, err = s.getDescriptor(ctx, id); err != nil {
 			return err
 		}
 	}
 	return s.options.Store.ReadAt(ctx, locateSegmentObject(descriptor), buffer, offset)
 }
 
-func (s *segmentStore) getDescriptor(segmentID uint64) (*vaultpb.Segment, error) {
+func (s *segmentStore) getDescriptor(ctx context.Context, segmentID uint64) (*vaultpb.Segment, error) {
 	encoded, err := s.archive.index.get(encodeNumberKey(s.number, tableSegments, segmentID))
+	if encoded == nil && err == nil {
+		encoded, err = s.readFiledDescriptor(ctx, segmentID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +103,6 @@ func (s *segmentStore) putDescriptor(descriptor *vaultpb.Segment) error {
 
 // indexSegment verifies a stored segment against descriptor, and then indexes it.
 func (s *segmentStore) indexSegment(ctx context.Context, descriptor *vaultpb.Segment) error {
-	err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.archive.index.indexFrame(descriptor.GetHeader(), frame) })
+	err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.indexFrame(descriptor.GetHeader(), frame) })
 	return errors.Join(err, s.putDescriptor(descriptor))
 }

@@ -79,10 +79,11 @@ func (a *Archive) newShard(number uint32, lastRecorded time.Time, newest *signed
 	shard.Reader = &Reader{shardContext: base, chain: chain, segments: segments, recent: recent}
 	shard.headWriter = &headWriter{shardContext: base, chain: chain, segments: segments, recent: recent, appendRequests: make(chan struct{}, 1)}
 	shard.expirer = &expirer{
-		shardContext: base, chain: chain, locks: &lockExtender{shardContext: base, chain: chain}, maintenanceMutex: &shard.maintenanceMutex,
+		shardContext: base, chain: chain, segments: segments, locks: &lockExtender{shardContext: base, chain: chain, segments: segments},
+		maintenanceMutex: &shard.maintenanceMutex,
 	}
 	shard.verifier = &verifier{shardContext: base, chain: chain, segments: segments, maintenanceMutex: &shard.maintenanceMutex}
-	shard.holdApplier = &holdApplier{shardContext: base, chain: chain}
+	shard.holdApplier = &holdApplier{shardContext: base, chain: chain, segments: segments}
 	shard.foreignObjectScanner = &foreignObjectScanner{shardContext: base}
 	return shard
 }

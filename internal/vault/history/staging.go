@@ -123,7 +123,7 @@ func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
 }
 
 func (g *stagedSegment) addFrame(frame decodedFrame, last *logentry.Position) error {
-	if err := g.store.archive.index.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
+	if err := g.store.indexFrame(g.descriptor.GetHeader(), frame); err != nil {
 		return err
 	}
 	g.detector.addFrame(frame, g.descriptor.GetLast().GetCommitTime(), g.store.chain.getState().GetClockMismatches(), g.store.archive.getClusterClock())

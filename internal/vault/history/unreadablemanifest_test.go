@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 type unreadableStore struct {
 	objectstore.Store
 	isFailing bool
+	mutex     sync.Mutex
 	holds     map[string]bool
 }
 
@@ -24,6 +26,8 @@ func (s *unreadableStore) ReadAt(ctx context.Context, object objectstore.Object,
 }
 
 func (s *unreadableStore) SetLegalHold(_ context.Context, object objectstore.Object, isHeld bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.holds["/objects/"+object.Name] = isHeld
 	return nil
 }

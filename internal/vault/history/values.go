@@ -32,7 +32,7 @@ func (r *Reader) LoadValues(ctx context.Context, versions []*Version) error {
 		group.Go(func() error {
 			for index := next.Add(1) - 1; index < int64(len(reads)) && ctx.Err() == nil; index = next.Add(1) - 1 {
 				if err := r.loadDocuments(ctx, reads[index]); err != nil {
-					return fmt.Errorf("read document: shard=%d sequence=%d: %w", r.number, reads[index].versions[0].Sequence, r.segments.reportReadError(reads[index].start.segmentID, err))
+					return fmt.Errorf("read document: shard=%d sequence=%d: %w", r.number, reads[index].versions[0].Sequence, r.segments.reportReadError(ctx, reads[index].start.segmentID, err))
 				}
 			}
 			return ctx.Err()
@@ -70,7 +70,7 @@ func planReads(versions []*Version) (reads []documentRead) {
 }
 
 func (r *Reader) loadDocuments(ctx context.Context, read documentRead) error {
-	reader, err := r.segments.getReader(read.start.segmentID)
+	reader, err := r.segments.getReader(ctx, read.start.segmentID)
 	if err != nil {
 		return err
 	}

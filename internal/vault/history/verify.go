@@ -31,7 +31,7 @@ type Verification struct {
 	Damage []Damage
 	// Gaps includes those that Damage causes.
 	Gaps []Gap
-	// RepairedIndexRecords counts the index records that were missing or differed from the signed data.
+	// RepairedIndexRecords counts the index records that were missing or differed from the signed data, and one for each rebuilt index file.
 	RepairedIndexRecords int64
 }
 
@@ -114,13 +114,14 @@ func (a *auditor) verifyChain(ctx context.Context, last uint64) (Verification, e
 }
 
 // verifier checks a shard's sealed objects, repairs the index from them, and signs what is lost. maintenanceMutex
-// guards dueManifestCount.
+// guards the fields after it.
 type verifier struct {
 	shardContext
-	chain            *manifestChain
-	segments         *segmentStore
-	maintenanceMutex *sync.Mutex
-	dueManifestCount float64
+	chain                  *manifestChain
+	segments               *segmentStore
+	maintenanceMutex       *sync.Mutex
+	dueManifestCount       float64
+	areFiledRecordsDeleted bool
 }
 
 func (v *verifier) verify(ctx context.Context) (Verification, error) {
@@ -136,16 +137,21 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
 		err = v.recordDamage(ctx, audit)
 	}
+	if err == nil {
+		repairedCount, err = v.verifyFiles(ctx, func(*intervalFile) bool { return true })
+		result.RepairedIndexRecords += repairedCount
+	}
 	return result, err
 }
 
 // VerifyNext continues a rotating verification of the sealed history by fraction of its manifests, and repairs like
-// Verify. Its cursor survives a restart. Fractions of a manifest add up over calls.
+// Verify. Its cursor survives a restart. What a call leaves, a fraction of a manifest or more than a step, is due in the next.
 func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 	v.maintenanceMutex.Lock()
 	defer v.maintenanceMutex.Unlock()
 	state, last := v.chain.getCommitted()
-	v.dueManifestCount = min(v.dueManifestCount+fraction*float64(last+1-state.GetFirstManifest()), maxManifestsPerStep)
+	manifestCount := float64(last + 1 - state.GetFirstManifest())
+	v.dueManifestCount = min(v.dueManifestCount+fraction*manifestCount, manifestCount)
 	verified, err := v.archive.index.getCounter(v.number, counterVerifiedManifest)
 	if err != nil || v.dueManifestCount < 1 {
 		return err
@@ -154,11 +160,16 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 		verified = 0
 	}
 	first := max(verified+1, state.GetFirstManifest())
-	count := min(uint64(v.dueManifestCount), last+1-first)
+	count := min(uint64(v.dueManifestCount), last+1-first, maxManifestsPerStep)
 	var repairedCount int64
 	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
 	if err = audit.run(ctx, first, first+count-1); err == nil && len(audit.damage) > 0 {
 		err = v.recordPartialAudit(ctx, audit, last)
+	}
+	if err == nil {
+		_, err = v.verifyFiles(ctx, func(file *intervalFile) bool {
+			return first <= file.Interval.GetLastManifest() && file.Interval.GetLastManifest() < first+count
+		})
 	}
 	if repairedCount > 0 {
 		v.logger.Error("repaired index records", "record_count", repairedCount)
@@ -167,12 +178,19 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 		return fmt.Errorf("verify: shard=%d first_manifest=%d: %w", v.number, first, err)
 	}
 	v.dueManifestCount -= float64(count)
+	v.archive.progress.updateJob(v.number, JobVerification, last+1-first-count)
 	return v.archive.index.setCounter(v.number, counterVerifiedManifest, first+count-1)
 }
 
 // newRepairingAuditor returns an auditor that also rewrites wrong index records, and adds them to repairedCount.
 func (v *verifier) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardState, repairedCount *int64) *auditor {
+	isFiled := v.segments.collectFiledSegments(state)
 	return &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+		// Its frames were checked when its index file was built, so the signed hash suffices.
+		if isFiled[descriptor.GetHeader().GetId()] {
+			_, err := readVerifiedSegment(ctx, v.options.Store, descriptor)
+			return err
+		}
 		if err := v.segments.putDescriptor(descriptor); err != nil {
 			return err
 		}
@@ -204,7 +222,7 @@ func (v *verifier) deleteForgedRecords(ctx context.Context) (deletedCount int64,
 // repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.
 func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
 	index := v.archive.index
-	records, err := index.deriveRecords(header, frame)
+	records, err := deriveRecords(index.cipher, header, frame)
 	if err != nil {
 		return 0, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -57,13 +58,19 @@ func (c *cursor) recordRow(isWritten bool, from, to snapshot) {
 // skipUnwrittenRows moves from the start of a row to the start of the next one that an entry between the snapshots
 // wrote. The iterator that finds it omits the tables and blocks without such a write, so it sees only some versions of
 // a row, and may see deleted ones. It is therefore used only as a hint.
-func (c *cursor) skipUnwrittenRows(ctx context.Context, from, to snapshot) (err error) {
+func (c *cursor) skipUnwrittenRows(ctx context.Context, from, to snapshot) error {
 	if c.unwrittenRowCount = 0; c.writes == nil {
 		filter := sstable.NewBlockIntervalFilter(sequenceProperty, from.sequence+1, to.sequence+1, nil)
-		options := &pebble.IterOptions{LowerBound: c.start, UpperBound: c.end, PointKeyFilters: []pebble.BlockPropertyFilter{filter}}
-		if c.writes, err = c.iterator.Clone(pebble.CloneOptions{IterOptions: options}); err != nil {
+		local, err := c.iterator.local.Clone(pebble.CloneOptions{
+			IterOptions: &pebble.IterOptions{UpperBound: c.end, PointKeyFilters: []pebble.BlockPropertyFilter{filter}},
+		})
+		if err != nil {
 			return err
 		}
+		files := slices.DeleteFunc(slices.Clone(c.iterator.files), func(file *intervalFile) bool {
+			return !file.entries.overlaps(sequenceRange{from.sequence + 1, to.sequence})
+		})
+		c.writes = c.iterator.mergeSources(ctx, files, local, keyRange{start: c.iterator.Key(), end: c.end})
 	}
 	for keyCount, valid := 1, c.writes.SeekGE(c.iterator.Key()); valid; keyCount, valid = keyCount+1, c.writes.Next() {
 		key := c.writes.Key()

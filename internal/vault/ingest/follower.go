@@ -44,6 +44,10 @@ type follower struct {
 	source      string
 	advanceTime time.Duration
 	problems    map[string]error
+
+	// Only maintainIndexFiles uses these.
+	indexFileErr       error
+	nextIndexFileRetry time.Duration
 }
 
 func newFollower(options *Options, shard *history.Shard) *follower {

@@ -119,6 +119,9 @@ func (g *Ingester) Run(ctx context.Context) {
 	tasks.Go(func() {
 		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "base image", (*follower).takeCheckedBase) })
 	})
+	tasks.Go(func() {
+		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "index files", (*follower).maintainIndexFiles) })
+	})
 	for _, peer := range g.options.Peers {
 		tasks.Go(func() { g.repeat(ctx, comparePeriod, func() { g.compareHeads(ctx, peer) }) })
 	}

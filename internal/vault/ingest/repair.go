@@ -191,6 +191,15 @@ func (f *follower) retryLostObjects(ctx context.Context) error { return f.shard.
 
 func (f *follower) applyLegalHolds(ctx context.Context) error { return f.shard.ApplyLegalHolds(ctx) }
 
+// maintainIndexFiles pauses after a failure, because each attempt may leave a locked object.
+func (f *follower) maintainIndexFiles(ctx context.Context) error {
+	if f.indexFileErr == nil || f.options.Clock.Monotonic() >= f.nextIndexFileRetry {
+		f.indexFileErr = f.shard.MaintainIndexFiles(ctx, comparePeriod*f.options.FlushInterval)
+		f.nextIndexFileRetry = f.options.Clock.Monotonic() + maintenancePeriod*f.options.FlushInterval
+	}
+	return f.indexFileErr
+}
+
 // verifyDueHistory verifies the share of the history that corresponds to the time since its last call.
 func (f *follower) verifyDueHistory(ctx context.Context) error {
 	now := f.options.Clock.Monotonic()

@@ -83,3 +83,8 @@ func newBlockCipher(key []byte) (cipher.AEAD, error) {
 }
 
 func countBlocks(plaintextSize int) int { return (plaintextSize + payloadSize - 1) / payloadSize }
+
+// ComputeItemOffset returns the offset of a frame's first item, if each earlier frame has one item of itemSize bytes.
+func ComputeItemOffset(frameIndex uint32, itemSize int) uint32 {
+	return frameIndex*uint32(countBlocks(frameHeaderSize+itemHeaderSize+itemSize)*payloadSize) + frameHeaderSize + itemHeaderSize
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/retention"
 )
 
@@ -37,6 +38,8 @@ type Config struct {
 	FillAlarmHorizon config.Duration `toml:"fill_alarm_horizon"`
 	// MaintenanceRate is in bytes per second.
 	MaintenanceRate config.ByteSize `toml:"maintenance_rate"`
+	// ManifestsPerIndexFile is zero for history.MaxManifestsPerIndexFile.
+	ManifestsPerIndexFile int `toml:"manifests_per_index_file,omitempty"`
 
 	Listen Listen `toml:"listen"`
 	// TLS.CAFile is the live CA, which only verifies stores. TLS.VaultCAFile verifies callers.
@@ -112,6 +115,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("maintenance_rate=%s, expected at least 1MiB", c.MaintenanceRate)
 	case c.FlushInterval.Duration < minFlushInterval || c.FlushInterval.Duration > maxFlushInterval:
 		return fmt.Errorf("flush_interval=%s, expected %s to %s", c.FlushInterval, minFlushInterval, maxFlushInterval)
+	case c.ManifestsPerIndexFile < 0 || c.ManifestsPerIndexFile > history.MaxManifestsPerIndexFile:
+		return fmt.Errorf("manifests_per_index_file=%d, expected 1 to %d", c.ManifestsPerIndexFile, history.MaxManifestsPerIndexFile)
 	case c.MinimumFreeSpace < 0:
 		return fmt.Errorf("minimum_free_space=%s, expected a size that is not negative", c.MinimumFreeSpace)
 	case c.FillAlarmHorizon.Duration < 0:

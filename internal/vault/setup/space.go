@@ -2,6 +2,7 @@ package setup
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,8 +10,12 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// entryBytesPerIndexByte is the ratio of the standard load, from docs/sizing.md.
-const entryBytesPerIndexByte = 8
+// EntryBytesPerLocalIndexByte relates the history to the space that the local index needs. The standard load's index is an
+// eighth of its entries, and the local part has room for one day of 14 that no index file has yet.
+const EntryBytesPerLocalIndexByte = 8 * 14
+
+// maxIndexCacheBytes bounds the local copies of a bucket's index files.
+const maxIndexCacheBytes = 32 << 30
 
 // MeasureSpace returns the bytes of entries for which both the index and the objects have space, or nil if that is
 // unknown. A bucket is unlimited.
@@ -20,7 +25,7 @@ func (c *Config) MeasureSpace() *nodepb.ArchiveSpace {
 		return nil
 	}
 	usableBytes := data.AvailBytes - min(data.AvailBytes, uint64(c.MinimumFreeSpace))
-	space := &nodepb.ArchiveSpace{UsableBytes: usableBytes * entryBytesPerIndexByte, TotalBytes: data.TotalBytes * entryBytesPerIndexByte}
+	space := &nodepb.ArchiveSpace{UsableBytes: usableBytes * EntryBytesPerLocalIndexByte, TotalBytes: data.TotalBytes * EntryBytesPerLocalIndexByte}
 	if c.Storage.S3 != (S3Storage{}) {
 		return space
 	}
@@ -33,6 +38,22 @@ func (c *Config) MeasureSpace() *nodepb.ArchiveSpace {
 		usableBytes = objects.AvailBytes
 	}
 	return &nodepb.ArchiveSpace{UsableBytes: min(space.GetUsableBytes(), usableBytes), TotalBytes: min(space.GetTotalBytes(), objects.TotalBytes)}
+}
+
+// GetIndexCacheBytes returns zero for a directory, whose index files are local already.
+func (c *Config) GetIndexCacheBytes() int64 {
+	if c.Storage.S3 == (S3Storage{}) {
+		return 0
+	}
+	return maxIndexCacheBytes
+}
+
+// FormatStoreLocation returns a text that differs between any two object stores of a copy.
+func (c *Config) FormatStoreLocation() string {
+	if bucket := c.Storage.S3; bucket != (S3Storage{}) {
+		return fmt.Sprintf("%s %s %s", bucket.Endpoint, bucket.Bucket, bucket.Prefix)
+	}
+	return c.getObjectDirectory()
 }
 
 func (c *Config) getObjectDirectory() string {

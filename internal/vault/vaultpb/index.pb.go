@@ -309,6 +309,379 @@ func (x *Activity) GetMutationCount() uint64 {
 	return 0
 }
 
+// IndexFileHeader is the signed end of an index file.
+type IndexFileHeader struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded SegmentHeader of the encrypted table, which has its wrapped key.
+	SegmentHeader []byte `protobuf:"bytes,1,opt,name=segment_header,json=segmentHeader,proto3" json:"segment_header,omitempty"`
+	TableSize     int64  `protobuf:"varint,2,opt,name=table_size,json=tableSize,proto3" json:"table_size,omitempty"`
+	// Of the bytes before this header.
+	Sha256               []byte         `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	FilterPartitionCount uint32         `protobuf:"varint,4,opt,name=filter_partition_count,json=filterPartitionCount,proto3" json:"filter_partition_count,omitempty"`
+	Interval             *IndexInterval `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	// A reader ignores a file of another version, and derives its own from the segments.
+	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexFileHeader) Reset() {
+	*x = IndexFileHeader{}
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexFileHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexFileHeader) ProtoMessage() {}
+
+func (x *IndexFileHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexFileHeader.ProtoReflect.Descriptor instead.
+func (*IndexFileHeader) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_index_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexFileHeader) GetSegmentHeader() []byte {
+	if x != nil {
+		return x.SegmentHeader
+	}
+	return nil
+}
+
+func (x *IndexFileHeader) GetTableSize() int64 {
+	if x != nil {
+		return x.TableSize
+	}
+	return 0
+}
+
+func (x *IndexFileHeader) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *IndexFileHeader) GetFilterPartitionCount() uint32 {
+	if x != nil {
+		return x.FilterPartitionCount
+	}
+	return 0
+}
+
+func (x *IndexFileHeader) GetInterval() *IndexInterval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *IndexFileHeader) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+// IndexInterval says that an index file has the records of the needed segments of the manifests in [first_manifest, last_manifest].
+type IndexInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstManifest uint64                 `protobuf:"varint,1,opt,name=first_manifest,json=firstManifest,proto3" json:"first_manifest,omitempty"`
+	LastManifest  uint64                 `protobuf:"varint,2,opt,name=last_manifest,json=lastManifest,proto3" json:"last_manifest,omitempty"`
+	// The last of those manifests that was not lost, and its hash, which identify the chain. Zero if all were lost.
+	AnchorManifest uint64 `protobuf:"varint,3,opt,name=anchor_manifest,json=anchorManifest,proto3" json:"anchor_manifest,omitempty"`
+	AnchorHash     []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	CreateTime     int64  `protobuf:"varint,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	// The initial lock.
+	RetainUntil int64             `protobuf:"varint,6,opt,name=retain_until,json=retainUntil,proto3" json:"retain_until,omitempty"`
+	Segments    []*IndexedSegment `protobuf:"bytes,7,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The hash of manifest first_manifest - 1, if first_manifest has signed it.
+	PreviousHash []byte `protobuf:"bytes,8,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	// The file lacks the segments at or below floor_sequence, those of the manifests that were lost or had expired, and those of
+	// the images that were not listed. A chain that has lost its newest manifests may need them again.
+	FloorSequence    uint64   `protobuf:"varint,9,opt,name=floor_sequence,json=floorSequence,proto3" json:"floor_sequence,omitempty"`
+	OmittedManifests []uint64 `protobuf:"varint,10,rep,packed,name=omitted_manifests,json=omittedManifests,proto3" json:"omitted_manifests,omitempty"`
+	OmittedImageIds  []uint64 `protobuf:"fixed64,11,rep,packed,name=omitted_image_ids,json=omittedImageIds,proto3" json:"omitted_image_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *IndexInterval) Reset() {
+	*x = IndexInterval{}
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexInterval) ProtoMessage() {}
+
+func (x *IndexInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexInterval.ProtoReflect.Descriptor instead.
+func (*IndexInterval) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_index_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IndexInterval) GetFirstManifest() uint64 {
+	if x != nil {
+		return x.FirstManifest
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetLastManifest() uint64 {
+	if x != nil {
+		return x.LastManifest
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetAnchorManifest() uint64 {
+	if x != nil {
+		return x.AnchorManifest
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetAnchorHash() []byte {
+	if x != nil {
+		return x.AnchorHash
+	}
+	return nil
+}
+
+func (x *IndexInterval) GetCreateTime() int64 {
+	if x != nil {
+		return x.CreateTime
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetRetainUntil() int64 {
+	if x != nil {
+		return x.RetainUntil
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetSegments() []*IndexedSegment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *IndexInterval) GetPreviousHash() []byte {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return nil
+}
+
+func (x *IndexInterval) GetFloorSequence() uint64 {
+	if x != nil {
+		return x.FloorSequence
+	}
+	return 0
+}
+
+func (x *IndexInterval) GetOmittedManifests() []uint64 {
+	if x != nil {
+		return x.OmittedManifests
+	}
+	return nil
+}
+
+func (x *IndexInterval) GetOmittedImageIds() []uint64 {
+	if x != nil {
+		return x.OmittedImageIds
+	}
+	return nil
+}
+
+// IndexedSegment has the entries in (after_sequence, last_sequence], or rows of the image at last_sequence.
+type IndexedSegment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Manifest      uint64                 `protobuf:"varint,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	ImageId       uint64                 `protobuf:"fixed64,3,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	AfterSequence uint64                 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexedSegment) Reset() {
+	*x = IndexedSegment{}
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexedSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexedSegment) ProtoMessage() {}
+
+func (x *IndexedSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexedSegment.ProtoReflect.Descriptor instead.
+func (*IndexedSegment) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_index_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexedSegment) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IndexedSegment) GetManifest() uint64 {
+	if x != nil {
+		return x.Manifest
+	}
+	return 0
+}
+
+func (x *IndexedSegment) GetImageId() uint64 {
+	if x != nil {
+		return x.ImageId
+	}
+	return 0
+}
+
+func (x *IndexedSegment) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *IndexedSegment) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+// ActivitySeries summarizes an interval's operations of one type, principal and prefix. It has one element for each second with any.
+type ActivitySeries struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation logentry.OperationType `protobuf:"varint,1,opt,name=operation,proto3,enum=tessaly.logentry.v1.OperationType" json:"operation,omitempty"`
+	Principal string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Prefix    string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The second's first commit time minus the previous element's. The first is absolute.
+	CommitTimeDeltas []int64  `protobuf:"fixed64,4,rep,packed,name=commit_time_deltas,json=commitTimeDeltas,proto3" json:"commit_time_deltas,omitempty"`
+	OperationCounts  []uint64 `protobuf:"varint,5,rep,packed,name=operation_counts,json=operationCounts,proto3" json:"operation_counts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ActivitySeries) Reset() {
+	*x = ActivitySeries{}
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivitySeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivitySeries) ProtoMessage() {}
+
+func (x *ActivitySeries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vault_vaultpb_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivitySeries.ProtoReflect.Descriptor instead.
+func (*ActivitySeries) Descriptor() ([]byte, []int) {
+	return file_internal_vault_vaultpb_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ActivitySeries) GetOperation() logentry.OperationType {
+	if x != nil {
+		return x.Operation
+	}
+	return logentry.OperationType(0)
+}
+
+func (x *ActivitySeries) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ActivitySeries) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ActivitySeries) GetCommitTimeDeltas() []int64 {
+	if x != nil {
+		return x.CommitTimeDeltas
+	}
+	return nil
+}
+
+func (x *ActivitySeries) GetOperationCounts() []uint64 {
+	if x != nil {
+		return x.OperationCounts
+	}
+	return nil
+}
+
 var File_internal_vault_vaultpb_index_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_index_proto_rawDesc = "" +
@@ -337,7 +710,42 @@ const file_internal_vault_vaultpb_index_proto_rawDesc = "" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12'\n" +
 	"\x0foperation_count\x18\x05 \x01(\x04R\x0eoperationCount\x12%\n" +
-	"\x0emutation_count\x18\x06 \x01(\x04R\rmutationCountB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
+	"\x0emutation_count\x18\x06 \x01(\x04R\rmutationCount\"\x92\x02\n" +
+	"\x0fIndexFileHeader\x12%\n" +
+	"\x0esegment_header\x18\x01 \x01(\fR\rsegmentHeader\x12\x1d\n" +
+	"\n" +
+	"table_size\x18\x02 \x01(\x03R\ttableSize\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x124\n" +
+	"\x16filter_partition_count\x18\x04 \x01(\rR\x14filterPartitionCount\x12D\n" +
+	"\binterval\x18\x05 \x01(\v2(.tessaly.vault.internal.v1.IndexIntervalR\binterval\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\xd5\x03\n" +
+	"\rIndexInterval\x12%\n" +
+	"\x0efirst_manifest\x18\x01 \x01(\x04R\rfirstManifest\x12#\n" +
+	"\rlast_manifest\x18\x02 \x01(\x04R\flastManifest\x12'\n" +
+	"\x0fanchor_manifest\x18\x03 \x01(\x04R\x0eanchorManifest\x12\x1f\n" +
+	"\vanchor_hash\x18\x04 \x01(\fR\n" +
+	"anchorHash\x12\x1f\n" +
+	"\vcreate_time\x18\x05 \x01(\x03R\n" +
+	"createTime\x12!\n" +
+	"\fretain_until\x18\x06 \x01(\x03R\vretainUntil\x12E\n" +
+	"\bsegments\x18\a \x03(\v2).tessaly.vault.internal.v1.IndexedSegmentR\bsegments\x12#\n" +
+	"\rprevious_hash\x18\b \x01(\fR\fpreviousHash\x12%\n" +
+	"\x0efloor_sequence\x18\t \x01(\x04R\rfloorSequence\x12+\n" +
+	"\x11omitted_manifests\x18\n" +
+	" \x03(\x04R\x10omittedManifests\x12*\n" +
+	"\x11omitted_image_ids\x18\v \x03(\x06R\x0fomittedImageIds\"\xa3\x01\n" +
+	"\x0eIndexedSegment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\x04R\bmanifest\x12\x19\n" +
+	"\bimage_id\x18\x03 \x01(\x06R\aimageId\x12%\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12#\n" +
+	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\"\xe1\x01\n" +
+	"\x0eActivitySeries\x12@\n" +
+	"\toperation\x18\x01 \x01(\x0e2\".tessaly.logentry.v1.OperationTypeR\toperation\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12,\n" +
+	"\x12commit_time_deltas\x18\x04 \x03(\x10R\x10commitTimeDeltas\x12)\n" +
+	"\x10operation_counts\x18\x05 \x03(\x04R\x0foperationCountsB4Z2github.com/tessaly/registry/internal/vault/vaultpbb\x06proto3"
 
 var (
 	file_internal_vault_vaultpb_index_proto_rawDescOnce sync.Once
@@ -351,23 +759,30 @@ func file_internal_vault_vaultpb_index_proto_rawDescGZIP() []byte {
 	return file_internal_vault_vaultpb_index_proto_rawDescData
 }
 
-var file_internal_vault_vaultpb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_vault_vaultpb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_vault_vaultpb_index_proto_goTypes = []any{
 	(*VersionRecord)(nil),       // 0: tessaly.vault.internal.v1.VersionRecord
 	(*FrameRecord)(nil),         // 1: tessaly.vault.internal.v1.FrameRecord
 	(*ActivityRecord)(nil),      // 2: tessaly.vault.internal.v1.ActivityRecord
 	(*Activity)(nil),            // 3: tessaly.vault.internal.v1.Activity
-	(logentry.OperationType)(0), // 4: tessaly.logentry.v1.OperationType
+	(*IndexFileHeader)(nil),     // 4: tessaly.vault.internal.v1.IndexFileHeader
+	(*IndexInterval)(nil),       // 5: tessaly.vault.internal.v1.IndexInterval
+	(*IndexedSegment)(nil),      // 6: tessaly.vault.internal.v1.IndexedSegment
+	(*ActivitySeries)(nil),      // 7: tessaly.vault.internal.v1.ActivitySeries
+	(logentry.OperationType)(0), // 8: tessaly.logentry.v1.OperationType
 }
 var file_internal_vault_vaultpb_index_proto_depIdxs = []int32{
-	4, // 0: tessaly.vault.internal.v1.VersionRecord.operation:type_name -> tessaly.logentry.v1.OperationType
+	8, // 0: tessaly.vault.internal.v1.VersionRecord.operation:type_name -> tessaly.logentry.v1.OperationType
 	3, // 1: tessaly.vault.internal.v1.ActivityRecord.activities:type_name -> tessaly.vault.internal.v1.Activity
-	4, // 2: tessaly.vault.internal.v1.Activity.operation:type_name -> tessaly.logentry.v1.OperationType
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: tessaly.vault.internal.v1.Activity.operation:type_name -> tessaly.logentry.v1.OperationType
+	5, // 3: tessaly.vault.internal.v1.IndexFileHeader.interval:type_name -> tessaly.vault.internal.v1.IndexInterval
+	6, // 4: tessaly.vault.internal.v1.IndexInterval.segments:type_name -> tessaly.vault.internal.v1.IndexedSegment
+	8, // 5: tessaly.vault.internal.v1.ActivitySeries.operation:type_name -> tessaly.logentry.v1.OperationType
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_vault_vaultpb_index_proto_init() }
@@ -381,7 +796,7 @@ func file_internal_vault_vaultpb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vault_vaultpb_index_proto_rawDesc), len(file_internal_vault_vaultpb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
