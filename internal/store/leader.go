@@ -30,8 +30,6 @@ const (
 	targetProposalBytes = 256 << 10
 	// maxEntryBytes leaves room for the earlier entries of a proposal.
 	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
-	// tickInterval is the period of roster checks.
-	tickInterval = 40 * time.Millisecond
 	// The leaders of a cluster cache cachedRowCount rows in 24 MiB, and each at most a minCacheDivisor-th of them.
 	cachedRowCount  = 128 << 10
 	minCacheDivisor = 12
@@ -55,6 +53,8 @@ type leader struct {
 	releasedSequence observable[uint64]
 	// handedOver has a value if the leader's own goroutine must propose the queued jobs.
 	handedOver chan struct{}
+	// tickDue has a value if that goroutine must complete a tick.
+	tickDue chan struct{}
 
 	// mutex is held from the start of a pending proposal until it is proposed, and guards the remaining fields.
 	mutex sync.Mutex
@@ -70,6 +70,10 @@ type leader struct {
 	index         indexAccount
 	sweeper       registry.Sweeper
 	sweepSchedule sweepSchedule
+	// hasEvaluated is set if evaluateQueuedJobs has run since the last tick.
+	hasEvaluated bool
+	// rosterChange is the result of follow.Publisher.ProposeRoster until it is proposed.
+	rosterChange *logentry.Mutation
 	// wildcardSearches get every evaluated entry.
 	wildcardSearches []*registry.WildcardSearch
 }
@@ -100,6 +104,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	l := &leader{
 		queue:      jobQueue{shard: r.shard},
 		handedOver: make(chan struct{}, 1),
+		tickDue:    make(chan struct{}, 1),
 		replica:    r,
 		options:    &r.store.options,
 		term:       term,
@@ -119,6 +124,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 	})
 	r.logger.Info("leading shard", "term", term, "sequence", l.position.GetSequence())
 	l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
+	l.sweepSchedule.phase = time.Duration(r.shard/alignedShardCount) * tickInterval
 	r.store.ledShardCount.Add(1)
 	defer r.store.ledShardCount.Add(-1)
 	r.store.rateLimiter.StartLeading(l.options.Clock.Monotonic(), r.shard)
@@ -141,8 +147,6 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 // run proposes the shard's own entries and the jobs that are handed over, without waiting for more: the jobs
 // that arrive during one evaluation form the next proposal.
 func (l *leader) run(ctx context.Context) {
-	ticker := clock.NewTicker(tickInterval)
-	defer ticker.Stop()
 	backlogTimer := time.NewTimer(maxBacklogInterval)
 	defer backlogTimer.Stop()
 	var appliedChanged <-chan struct{}
@@ -154,32 +158,31 @@ func (l *leader) run(ctx context.Context) {
 		case <-l.handedOver:
 		case <-appliedChanged:
 		case <-backlogTimer.C:
-		case <-ticker.C:
-			ticker.Advance()
+		case <-l.tickDue:
 			isTick = true
 		}
 		l.mutex.Lock()
 		_, appliedChanged = l.replica.applier.applied.watch()
-		l.proposeJobs(l.evaluateQueuedJobs(targetProposalBytes))
+		proposal := l.evaluateQueuedJobs(targetProposalBytes)
+		l.proposeJobs(proposal)
 		if l.overlay.ByteCount() < maxInFlightBytes[PriorityBackground] {
 			appliedChanged = nil
 		}
-		// A contradicted history must not grow, or a recovery could prefer it to the vault's.
-		if isTick && !l.options.Topology.HasFinalContradiction(l.replica.shard) {
-			l.index.limitBytes = l.options.Topology.GetShardIndexLimit()
-			l.index.decayRecentGrowth(l.options.Clock.Monotonic())
-			l.proposeRoster()
-		}
+		needsFlush := isTick && l.proposeRoster() || proposal.takenCount > 0
+		// No write waits for an idle step, so that leaves with the next round or Raft tick.
 		if isTick || l.sweepSchedule.hasBacklog {
 			l.proposeSweepStep(backlogTimer)
 		}
+		needsFlush = needsFlush || l.sweepSchedule.hasBacklog
 		l.mutex.Unlock()
-		l.replica.store.host.Flush()
+		if needsFlush {
+			l.replica.store.host.Flush()
+		}
 	}
 }
 
-// evaluateQueuedJobs returns a pending proposal of the first queued job, and of further ones up to targetBytes.
-func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
+// discardAppliedEntries shrinks the overlay, and records whether the leader can then take a write.
+func (l *leader) discardAppliedEntries() {
 	if sequence := l.replica.applier.applied.get().GetPosition().GetSequence(); sequence != l.appliedSequence {
 		// Every later view contains the removed entries.
 		l.closeView()
@@ -189,6 +192,12 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
 	if l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
 		l.replica.recordServingTime()
 	}
+}
+
+// evaluateQueuedJobs returns a pending proposal of the first queued job, and of further ones up to targetBytes.
+func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
+	l.discardAppliedEntries()
+	l.hasEvaluated = true
 	proposal := &pendingProposal{position: l.position}
 	for next := l.queue.pop(l.overlay.ByteCount(), math.MaxInt); next != nil; next = l.queue.pop(l.overlay.ByteCount(), targetBytes-proposal.byteCount) {
 		proposal.takenCount++
@@ -223,7 +232,7 @@ func (l *leader) closeView() {
 }
 
 // proposeJobs finishes a pending proposal from evaluateQueuedJobs, and schedules the jobs that it has left. If it could take
-// none, those wait for the applier, which run notices at its next tick at the latest.
+// none, those wait for the applier, which run notices within two ticks.
 func (l *leader) proposeJobs(proposal *pendingProposal) {
 	if len(proposal.entries) == 0 && len(proposal.jobs) > 0 {
 		l.finishWithoutEntry(proposal.jobs)
@@ -233,19 +242,6 @@ func (l *leader) proposeJobs(proposal *pendingProposal) {
 	}
 	if proposal.takenCount > 0 && l.queue.getByteCounts() != [priorityCount]int{} {
 		l.replica.store.rounds.schedule(l)
-	}
-}
-
-func (l *leader) proposeRoster() {
-	mutation := l.publisher.ProposeRoster()
-	if mutation == nil {
-		return
-	}
-	isProposed := l.proposeOwnEntry(func(registry.Reader, registry.Environment) (registry.Outcome, error) {
-		return registry.Outcome{Mutations: []*logentry.Mutation{mutation}}, nil
-	})
-	if !isProposed {
-		l.publisher.AbandonRoster()
 	}
 }
 

@@ -243,6 +243,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.hub.Run(s.running) })
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded, s.options.HasRecentChecks) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
+	group.Go(s.runTicker)
 	group.Go(s.runDebtReports)
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)

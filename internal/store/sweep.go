@@ -12,6 +12,8 @@ const (
 	// idleInterval is the period of sweep steps while no rows are due. A step commits an entry even if it is empty,
 	// which tells readers and the vault that the shard is idle and not lagging.
 	idleInterval = time.Second
+	// The idle steps of alignedShardCount consecutive shards are due in the same tick, and so share their messages and fsyncs.
+	alignedShardCount = 48
 	// During a backlog, the period starts at maxBacklogInterval and is divided by one plus the backlog's age in seconds.
 	maxBacklogInterval, minBacklogInterval = 40 * time.Millisecond, 5 * time.Millisecond
 	// sweepDebtPercent is how many records the sweep removes during a backlog for 100 that writes add.
@@ -28,6 +30,8 @@ type sweepSchedule struct {
 	backlogStartTime time.Duration
 	// addedCount is the number of records that were added during the backlog since the last step.
 	addedCount int
+	// phase shifts the instants at which idle steps are due.
+	phase time.Duration
 }
 
 // recordEntry counts the rows that a later step must remove.
@@ -64,8 +68,7 @@ func (s *sweepSchedule) recordStep(now time.Duration, hasMore bool) {
 	if !s.hasBacklog {
 		s.backlogStartTime = now
 	}
-	// Half a tick keeps the idle period from rounding up to the following tick.
-	interval := idleInterval - tickInterval/2
+	interval := idleInterval - (now+s.phase)%idleInterval
 	if hasMore {
 		interval = max(maxBacklogInterval/(1+(now-s.backlogStartTime)/time.Second), minBacklogInterval)
 	}
