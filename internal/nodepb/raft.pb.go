@@ -600,8 +600,13 @@ type StoreHealth struct {
 	ReceiverLate        bool `protobuf:"varint,8,opt,name=receiver_late,json=receiverLate,proto3" json:"receiver_late,omitempty"`
 	ReceiverOnProbation bool `protobuf:"varint,9,opt,name=receiver_on_probation,json=receiverOnProbation,proto3" json:"receiver_on_probation,omitempty"`
 	// Most of the sender's peers have those verdicts on it.
-	SlowLinks     bool `protobuf:"varint,10,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
-	OnProbation   bool `protobuf:"varint,11,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	SlowLinks   bool `protobuf:"varint,10,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	OnProbation bool `protobuf:"varint,11,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// The groups in which the sender leads the receiver, or follows it and has recently heard from it, in terms[i]. Each counts as
+	// a heartbeat or as its response. commit_indexes[i] is the follower's commit index, or zero from the leader.
+	Groups        []uint32 `protobuf:"varint,12,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Terms         []uint64 `protobuf:"varint,13,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	CommitIndexes []uint64 `protobuf:"varint,14,rep,packed,name=commit_indexes,json=commitIndexes,proto3" json:"commit_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +709,27 @@ func (x *StoreHealth) GetOnProbation() bool {
 		return x.OnProbation
 	}
 	return false
+}
+
+func (x *StoreHealth) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *StoreHealth) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *StoreHealth) GetCommitIndexes() []uint64 {
+	if x != nil {
+		return x.CommitIndexes
+	}
+	return nil
 }
 
 type RaftSnapshotChunk struct {
@@ -1909,7 +1935,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xe0\x02\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xb5\x03\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
 	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
@@ -1924,7 +1950,10 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\n" +
 	"slow_links\x18\n" +
 	" \x01(\bR\tslowLinks\x12!\n" +
-	"\fon_probation\x18\v \x01(\bR\vonProbationJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"\fon_probation\x18\v \x01(\bR\vonProbation\x12\x16\n" +
+	"\x06groups\x18\f \x03(\rR\x06groups\x12\x14\n" +
+	"\x05terms\x18\r \x03(\x04R\x05terms\x12%\n" +
+	"\x0ecommit_indexes\x18\x0e \x03(\x04R\rcommitIndexesJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

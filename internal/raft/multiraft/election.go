@@ -53,12 +53,19 @@ type elector struct {
 	unfitTicks int64
 	// handoverTick is this leader's latest attempt to do so, or zero.
 	handoverTick int64
+	// leaderReport is the last health report that counted as a heartbeat.
+	leaderReport *storeHealth
+	// recentLastIndexes holds this leader's last index at its previous ticks, newest first.
+	recentLastIndexes [maxListingTicks]uint64
+	// followedCommitIndex is zero unless a follower has recently heard from its leader. The host reads it without the replica's lock.
+	followedCommitIndex atomic.Uint64
 	// laggingUntil is a duration since clockOrigin. The host reads it without the replica's lock.
 	laggingUntil atomic.Int64
 }
 
 func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
+	e.followedCommitIndex.Store(0)
 	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
 	e.silentTicks, e.campaignTicks, e.yieldTicks = 0, 0, 0
@@ -114,7 +121,7 @@ func (r *Replica) tick() {
 	case r.leadership.IsLeader:
 		r.resumeJointExit()
 		r.elector.considerHandover()
-		r.node.Tick()
+		r.elector.tickAsLeader()
 	case r.leadership.LeaderID != 0:
 		r.elector.tickWithLeader()
 	default:

@@ -15,9 +15,14 @@ import (
 // wrong suspicion is harmless unless a majority shares it, because the other voters ignore the pre-vote.
 func (e *elector) tickWithLeader() {
 	r := e.replica
-	if e.silentTicks++; e.silentTicks < electionTicks && r.host.getPeer(r.leadership.LeaderID).incomingStreamCount.Load() > 0 {
-		r.node.Tick()
+	leader := r.host.getPeer(r.leadership.LeaderID)
+	e.observeLeaderReport(leader.health.Load())
+	if e.silentTicks++; e.silentTicks < electionTicks && leader.incomingStreamCount.Load() > 0 {
 		return
+	}
+	// Raft does not see the health reports, so its random timeout learns of the silence only now.
+	for range e.silentTicks - 1 {
+		r.node.Tick()
 	}
 	_ = r.node.ForgetLeader() // Raft returns no error for this message.
 	if r.stageOutput(); r.configuration.HasVoter(r.host.options.StoreID) {

@@ -37,6 +37,7 @@ type storeHealth struct {
 	receiveTime   time.Time
 	sendTime      time.Duration
 	linkRoundTrip time.Duration
+	groups        map[uint32]listedGroup
 	// These are the peer's verdicts on this store.
 	isReceiverLate, isReceiverOnProbation bool
 }
@@ -47,7 +48,7 @@ var clockOrigin = time.Now()
 func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
 	health := &storeHealth{
 		syncLatency: time.Duration(max(report.SyncLatency, 0)), canLead: report.CanLead, isLagging: report.Lagging,
-		receiveTime: time.Now(), sendTime: time.Duration(report.SendTime),
+		receiveTime: time.Now(), sendTime: time.Duration(report.SendTime), groups: decodeListedGroups(report),
 		isOverloaded: report.Overloaded, hasSlowLinks: report.SlowLinks, isOnProbation: report.OnProbation,
 		isReceiverLate: report.ReceiverLate, isReceiverOnProbation: report.ReceiverOnProbation,
 	}
@@ -132,7 +133,8 @@ func (h *Host) leadsAnyGroup() bool {
 func (h *Host) listFellowVoters() []uint64 {
 	var storeIDs []uint64
 	for _, r := range h.getReplicaMap() {
-		if view := r.view.Load(); view != nil {
+		// Most groups have the same voters as the previous one.
+		if view := r.view.Load(); view != nil && !slices.Equal(view.voters, storeIDs[max(len(storeIDs)-len(view.voters), 0):]) {
 			storeIDs = append(storeIDs, view.voters...)
 		}
 	}
@@ -167,6 +169,7 @@ func (h *Host) broadcastHealth() {
 		if received := h.getHealth(storeID); received != nil {
 			report.EchoTime = int64(received.sendTime + time.Since(received.receiveTime))
 		}
+		h.listGroups(storeID, report)
 		h.getPeer(storeID).controlLink.enqueue(outgoing{health: report})
 	}
 }

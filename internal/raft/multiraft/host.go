@@ -77,6 +77,7 @@ type Host struct {
 	// The limiters count the bytes of those transfers.
 	outgoingSnapshotBytes *rate.Limiter
 	incomingSnapshotBytes *rate.Limiter
+	tickCount             atomic.Int64
 	// handoverCount rotates the successors of this store's leaders.
 	handoverCount atomic.Uint64
 }
@@ -257,11 +258,12 @@ func (h *Host) repeatTask(interval time.Duration, signal <-chan struct{}, task f
 }
 
 func (h *Host) runTicker() {
-	tickCount := 0
 	h.repeatTask(h.tickInterval, nil, func() {
 		h.measureHealth()
-		if tickCount++; tickCount%healthReportTicks == 0 {
+		tickCount := h.tickCount.Add(1)
+		if tickCount%healthReportTicks == 0 {
 			h.broadcastHealth()
+			h.Flush() // The reports are heartbeats, and must not wait for a replica's lock.
 		}
 		isStarved := h.options.IsStarved()
 		for _, r := range h.getReplicaMap() {
