@@ -100,4 +100,7 @@ The cause was in the product. A superseded process records that its disk is an o
 cleared that record. The next process then did not tell its peers that it had been superseded, so they let it stop the rightful one. The record is now cleared
 only in the incarnation that the disk names. After that, 2 of 2026 runs failed. `TestSupersededProcessKeepsTheEvidenceAgainstItsDisk` forces the order.
 
+The first guess was a second cause: a connection in backoff failed the call at once, and the peer accepted the duplicate. The call now waits for the connection.
+`TestDuplicateIsRefusedWhileThePeerReconnectsToTheAddress` failed 20 of 20 runs before that, and none of 20 after. The stress run was not repeated.
+
 In both remaining failures the rightful process was stopped too. The failed call is the likely cause, so waiting for the connection is the next thing to try with this fix in place.
