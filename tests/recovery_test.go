@@ -227,6 +227,8 @@ func TestRebuildFromTheVaultAlone(t *testing.T) {
 	stopWatching := c.watchNeverValid(subject.Token)
 
 	c.vaultRunner.runRecoveryCommand(exitFailure, "approve")
+	output, _ := c.liveRunner.buildCommand("--yes", "recovery", "rebuild", "--shards", fmt.Sprint(testShardCount), "--voters-per-zone", "2").CombinedOutput()
+	require.Contains(t, string(output), "voters_per_zone=2")
 	require.True(t, c.liveRunner.runRecoveryCommand(exitSuccess, "rebuild", "--shards", fmt.Sprint(testShardCount)).AwaitsVault)
 	c.liveRunner.runRecoveryCommand(exitSuccess, "status").requireShards(t, "awaiting_vault", "")
 	c.liveRunner.runRecoveryCommand(exitUsage, "approve")

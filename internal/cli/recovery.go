@@ -51,6 +51,7 @@ type recoveryPlanOutput struct {
 	MetadataLost     bool              `json:"metadata_lost"`
 	UnreachableNodes []string          `json:"unreachable_nodes"`
 	AwaitsVault      bool              `json:"awaits_vault"`
+	VotersPerZone    uint32            `json:"voters_per_zone"`
 	WitnessRefusal   string            `json:"witness_refusal,omitempty"`
 }
 
@@ -74,6 +75,8 @@ the shard count.`,
 		},
 	}
 	command.Flags().Uint32Var(&request.ShardCount, "shards", 0, "the lost cluster's `number` of shards")
+	command.Flags().Uint32Var(&request.VotersPerZone, "voters-per-zone", 0,
+		"voters of each shard in each zone, 1 to 3 (default: 2 if every zone has two stores, otherwise 1)")
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	cobra.CheckErr(command.MarkFlagRequired("shards"))
 	return command
@@ -120,7 +123,8 @@ func runRecoveryStart(ctx context.Context, app *application, request *tessalyv1.
 		}
 		result := recoveryPlanOutput{
 			Started: !isDryRun, MetadataLost: plan.MetadataLost, UnreachableNodes: replaceNil(plan.UnreachableNodes), AwaitsVault: plan.AwaitsVault,
-			Shards: convertAll(plan.Shards, func(lost *tessalyv1.LostShard) lostShardOutput { return lostShardOutput{lost.Shard, lost.Survivor} }),
+			Shards:        convertAll(plan.Shards, func(lost *tessalyv1.LostShard) lostShardOutput { return lostShardOutput{lost.Shard, lost.Survivor} }),
+			VotersPerZone: max(plan.VotersPerZone, 1),
 		}
 		if isDryRun {
 			result.WitnessRefusal = plan.WitnessRefusal
@@ -150,5 +154,6 @@ func (o recoveryPlanOutput) printText(output io.Writer) {
 		next = "a vault operator runs 'tessaly recovery approve'"
 	}
 	fmt.Fprintln(output)
-	printFields(output, field{"metadata lost", fmt.Sprint(o.MetadataLost)}, field{"unreachable", formatList(o.UnreachableNodes)}, field{"next", next})
+	printFields(output, field{"metadata lost", fmt.Sprint(o.MetadataLost)}, field{"unreachable", formatList(o.UnreachableNodes)},
+		field{"voters", fmt.Sprint(o.VotersPerZone, " per zone")}, field{"next", next})
 }

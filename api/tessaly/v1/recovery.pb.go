@@ -150,8 +150,10 @@ type StartRecoveryRequest struct {
 	// The topology_version of the plan that the operator saw. The call skips each group that has had a recovery since,
 	// so a repeat starts no second epoch.
 	PlanTopologyVersion *uint64 `protobuf:"varint,11,opt,name=plan_topology_version,json=planTopologyVersion,proto3,oneof" json:"plan_topology_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In a rebuild, as in BootstrapRequest; the vault does not record the lost cluster's. Otherwise it must be zero or match.
+	VotersPerZone uint32 `protobuf:"varint,12,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRecoveryRequest) Reset() {
@@ -233,6 +235,13 @@ func (x *StartRecoveryRequest) GetPlanTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *StartRecoveryRequest) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
+}
+
 type RecoveryPlan struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Shards       []*LostShard           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -245,8 +254,10 @@ type RecoveryPlan struct {
 	TopologyVersion *uint64 `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3,oneof" json:"topology_version,omitempty"`
 	// With validate_only: the error that the same call would return without it, because an unreachable store may hold a seal.
 	WitnessRefusal string `protobuf:"bytes,6,opt,name=witness_refusal,json=witnessRefusal,proto3" json:"witness_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The setting with which the lost groups are re-formed.
+	VotersPerZone uint32 `protobuf:"varint,7,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -319,6 +330,13 @@ func (x *RecoveryPlan) GetWitnessRefusal() string {
 		return x.WitnessRefusal
 	}
 	return ""
+}
+
+func (x *RecoveryPlan) GetVotersPerZone() uint32 {
+	if x != nil {
+		return x.VotersPerZone
+	}
+	return 0
 }
 
 type LostShard struct {
@@ -677,7 +695,7 @@ var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/tessaly/v1/recovery.proto\x12\n" +
-	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x03\n" +
+	"tessaly.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x03\n" +
 	"\x14StartRecoveryRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12K\n" +
@@ -687,18 +705,20 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\x10confirmed_shards\x18\x05 \x03(\rR\x0fconfirmedShards\x12'\n" +
 	"\x0fwitness_stopped\x18\n" +
 	" \x01(\bR\x0ewitnessStopped\x127\n" +
-	"\x15plan_topology_version\x18\v \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01\x1a;\n" +
+	"\x15plan_topology_version\x18\v \x01(\x04H\x00R\x13planTopologyVersion\x88\x01\x01\x12&\n" +
+	"\x0fvoters_per_zone\x18\f \x01(\rR\rvotersPerZone\x1a;\n" +
 	"\rNewNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x18\n" +
-	"\x16_plan_topology_version\"\xa0\x02\n" +
+	"\x16_plan_topology_version\"\xc8\x02\n" +
 	"\fRecoveryPlan\x12-\n" +
 	"\x06shards\x18\x01 \x03(\v2\x15.tessaly.v1.LostShardR\x06shards\x12#\n" +
 	"\rmetadata_lost\x18\x02 \x01(\bR\fmetadataLost\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\tR\x10unreachableNodes\x12!\n" +
 	"\fawaits_vault\x18\x04 \x01(\bR\vawaitsVault\x12.\n" +
 	"\x10topology_version\x18\x05 \x01(\x04H\x00R\x0ftopologyVersion\x88\x01\x01\x12'\n" +
-	"\x0fwitness_refusal\x18\x06 \x01(\tR\x0ewitnessRefusalB\x13\n" +
+	"\x0fwitness_refusal\x18\x06 \x01(\tR\x0ewitnessRefusal\x12&\n" +
+	"\x0fvoters_per_zone\x18\a \x01(\rR\rvotersPerZoneB\x13\n" +
 	"\x11_topology_version\"=\n" +
 	"\tLostShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +

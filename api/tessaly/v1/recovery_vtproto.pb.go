@@ -51,6 +51,11 @@ func (m *StartRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VotersPerZone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersPerZone))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PlanTopologyVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PlanTopologyVersion))
 		i--
@@ -162,6 +167,11 @@ func (m *RecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VotersPerZone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VotersPerZone))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.WitnessRefusal) > 0 {
 		i -= len(m.WitnessRefusal)
@@ -585,6 +595,9 @@ func (m *StartRecoveryRequest) SizeVT() (n int) {
 	if m.PlanTopologyVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PlanTopologyVersion))
 	}
+	if m.VotersPerZone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VotersPerZone))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -619,6 +632,9 @@ func (m *RecoveryPlan) SizeVT() (n int) {
 	l = len(m.WitnessRefusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VotersPerZone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VotersPerZone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1086,6 +1102,25 @@ func (m *StartRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlanTopologyVersion = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1295,6 +1330,25 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessRefusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2515,6 +2569,25 @@ func (m *StartRecoveryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlanTopologyVersion = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2732,6 +2805,25 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WitnessRefusal = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotersPerZone", wireType)
+			}
+			m.VotersPerZone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VotersPerZone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

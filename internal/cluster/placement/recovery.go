@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -25,6 +26,8 @@ type Recovery struct {
 	// KeepsPlacement leaves unreachable stores in the placement. They are no voters of the epoch, and join it when they return.
 	KeepsPlacement bool
 	StartedBy      string
+	// VotersPerZone is the setting of a rebuilt cluster. Zero selects the default for its nodes.
+	VotersPerZone uint32
 }
 
 // LostGroup says how a group obtains its first state.
@@ -61,7 +64,11 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 		return nil, apierror.New(reasonPrecondition, "among the reachable nodes, %v; start replacements first", err)
 	}
 	if len(current.Nodes) == 0 {
-		next.VotersPerZone = selectDefaultVotersPerZone(next)
+		if err := setVotersPerZone(next, cmp.Or(recovery.VotersPerZone, selectDefaultVotersPerZone(next))); err != nil {
+			return nil, err
+		}
+	} else if actual := GetVotersPerZone(current); recovery.VotersPerZone != 0 && int(recovery.VotersPerZone) != actual {
+		return nil, apierror.New(reasonPrecondition, "the cluster has voters_per_zone=%d, not %d", actual, recovery.VotersPerZone)
 	}
 	if !recovery.KeepsPlacement {
 		next.LostStoreIds = nil

@@ -217,3 +217,23 @@ func TestRecoveryKeepsTheZoneRule(t *testing.T) {
 	require.Equal(t, []int{2, 2}, describeShape(trusted.BootstrapStoreIds))
 	require.Equal(t, []int{2, 2, 2}, describeShape(trusted.StoreIds))
 }
+
+func TestRebuildTakesVotersPerZone(t *testing.T) {
+	planRebuild := func(votersPerZone uint32) (*nodepb.Topology, error) {
+		recovery := Recovery{Epoch: 1000, Reachable: buildUpgradedNodes(3, 3, 3), Groups: map[uint32]LostGroup{1: {}}, VotersPerZone: votersPerZone}
+		return PlanRecovery(NewUnplacedTopology("cluster", 1), recovery)
+	}
+	for votersPerZone, expectedCount := range map[uint32]int{0: 6, 1: 3, 2: 6, 3: 9} {
+		rebuilt, err := planRebuild(votersPerZone)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount/GroupZoneCount, GetVotersPerZone(rebuilt))
+		require.Len(t, rebuilt.Shards[0].StoreIds, expectedCount)
+	}
+	_, err := planRebuild(4)
+	require.ErrorContains(t, err, "voters_per_zone=4, expected 1 to 3")
+
+	rebuilt, err := planRebuild(3)
+	require.NoError(t, err)
+	_, err = PlanRecovery(rebuilt, Recovery{Epoch: 2000, Reachable: rebuilt.Nodes, VotersPerZone: 1})
+	require.ErrorContains(t, err, "the cluster has voters_per_zone=3, not 1")
+}

@@ -51,10 +51,13 @@ func (m *Manager) startRecovery(ctx context.Context, request *tessalyv1.StartRec
 	if len(a.plan.Shards) == 0 && !a.plan.MetadataLost {
 		return a.plan, nil
 	}
-	next, err := m.planTopology(a, placement.Recovery{Reachable: slices.Concat(a.members, a.newNodes), Groups: a.lostGroups, StartedBy: operator})
+	next, err := m.planTopology(a, placement.Recovery{
+		Reachable: slices.Concat(a.members, a.newNodes), Groups: a.lostGroups, StartedBy: operator, VotersPerZone: request.VotersPerZone,
+	})
 	if err != nil {
 		return a.plan, err
 	}
+	a.plan.VotersPerZone = uint32(placement.GetVotersPerZone(next))
 	var witnessErr error
 	if err := m.requirePossibleWitnesses(a, slices.Collect(maps.Keys(a.lostGroups))); err != nil && !request.WitnessStopped {
 		witnessErr, a.plan.WitnessRefusal = err, err.Error()
