@@ -39,7 +39,7 @@ func LoadProfile(path string) (Options, error) {
 	if source.credentials, err = pki.Load(profile.TLSFiles(pki.DomainLive)); err != nil {
 		return Options{}, fmt.Errorf("load profile %s: %w", path, err)
 	}
-	source.tls = source.credentials.ClientConfig(pki.RoleNode, "")
+	source.tls = source.credentials.MemberClientConfig("", func() bool { return true })
 	if source.tokenFile != "" {
 		if source.adminToken, err = readTokenFile(source.tokenFile); err != nil {
 			return Options{}, fmt.Errorf("load profile %s: %w", path, err)

@@ -30,12 +30,13 @@ func newIssueCertificateCommand(app *application) *cobra.Command {
 	var request pki.Request
 	var directory, outputPrefix string
 	command := &cobra.Command{
-		Use:   "issue-certificate node|operator|client NAME --dir DIR",
+		Use:   "issue-certificate node|gateway|operator|client NAME --dir DIR",
 		Short: "Issue a certificate with the cluster's CA",
 		Long: `Issue a certificate with the CA in DIR, and write PREFIX.crt and PREFIX.key. A client certificate needs at
 least one reserved scope: tessaly:check, tessaly:read, tessaly:write or tessaly:revoke, optionally followed by
 :NAME_PREFIX. A prefixed writer adds scopes to accounts only with tessaly:grant or tessaly:grant:SCOPE_PREFIX.
-A node certificate needs the hosts that callers connect to. The command uses no network.`,
+A node or gateway certificate needs the hosts that callers connect to. A gateway with a gateway certificate joins
+and leaves the cluster by itself, and cannot administer it. The command uses no network.`,
 		Example: `  tessaly cluster issue-certificate client edge-proxy --dir prod --scope tessaly:check
   tessaly cluster issue-certificate operator on-call --dir prod --lifetime 24h
   tessaly cluster issue-certificate node a1 --dir prod --host 10.0.1.1 --output prod/nodes/a1/node --yes`,
@@ -62,11 +63,11 @@ A node certificate needs the hosts that callers connect to. The command uses no 
 func validateCertificateRequest(request pki.Request) error {
 	switch role := request.Identity.Role; {
 	case role.Domain() != pki.DomainLive:
-		return newUsageError("role=%q, expected %s, %s or %s", role, pki.RoleNode, pki.RoleOperator, pki.RoleClient)
+		return newUsageError("role=%q, expected %s, %s, %s or %s", role, pki.RoleNode, pki.RoleGateway, pki.RoleOperator, pki.RoleClient)
 	case role == pki.RoleClient && len(request.Identity.Scopes) == 0:
 		return newUsageError("a client certificate requires at least one --scope, such as tessaly:check")
-	case role == pki.RoleNode && len(request.Hosts) == 0:
-		return newUsageError("a node certificate requires at least one --host")
+	case role.IsMember() && len(request.Hosts) == 0:
+		return newUsageError("a %s certificate requires at least one --host", role)
 	case request.Lifetime <= 0:
 		return newUsageError("--lifetime=%s, expected a positive duration", request.Lifetime)
 	}
@@ -86,7 +87,7 @@ func runIssueCertificate(command *cobra.Command, app *application, directory pro
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	if request.Identity.Role == pki.RoleNode {
+	if request.Identity.Role.IsMember() {
 		request.Hosts = provision.AddLoopbackHosts(request.Hosts)
 	}
 	pair, err := authority.Issue(request)

@@ -44,6 +44,8 @@ type Node struct {
 	// Peers maps node names to node addresses. The node asks them for the topology, and dials them at
 	// these addresses instead of the advertised ones. A bootstrap includes every one of them.
 	Peers map[string]string `toml:"peers,omitempty"`
+	// Seeds are node addresses of any nodes, which this one asks for the topology while it reaches no store.
+	Seeds []string `toml:"seeds,omitempty"`
 
 	Raft      Raft      `toml:"raft"`
 	Lease     Lease     `toml:"lease"`
@@ -261,6 +263,9 @@ func (n *Node) validateAddresses() error {
 	)
 	for _, name := range slices.Sorted(maps.Keys(n.Peers)) {
 		err = cmp.Or(err, pki.ValidateName("peer name", name), ValidateDialAddress("peers."+name, n.Peers[name]))
+	}
+	for _, address := range n.Seeds {
+		err = cmp.Or(err, ValidateDialAddress("seeds", address))
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 )
 
 // restoreService opens, reports and cancels restore jobs. It keeps no state: each shard holds its own
@@ -65,7 +66,9 @@ func (s restoreService) authorize(ctx context.Context) (*nodepb.Principal, error
 	if err := access.RequireOperator("manage restores"); err != nil {
 		return nil, s.gateway.metrics.denials.recordError(principal.GetName(), err)
 	}
-	if len(s.gateway.getShards()) == 0 {
+	if s.gateway.options.Credentials.Identity().Role == pki.RoleGateway {
+		return nil, apierror.ErrRestrictedGateway
+	} else if len(s.gateway.getShards()) == 0 {
 		return nil, errNotFresh
 	}
 	return principal, nil

@@ -34,6 +34,15 @@ func (n *node) authorizeOperator(ctx context.Context) (pki.Identity, error) {
 	return identity, nil
 }
 
+// authorizeAdministration is authorizeOperator for a call that other nodes carry out.
+func (n *node) authorizeAdministration(ctx context.Context) (pki.Identity, error) {
+	identity, err := n.authorizeOperator(ctx)
+	if err == nil && n.self.Restricted {
+		return identity, apierror.ErrRestrictedGateway
+	}
+	return identity, err
+}
+
 // recognizeCaller is transport.Guard.RecognizeCaller.
 func (n *node) recognizeCaller(ctx context.Context) bool {
 	identity, err := n.credentials.IdentifyCaller(ctx)
@@ -86,7 +95,7 @@ func (s *clusterService) GetClusterStatus(ctx context.Context, _ *tessalyv1.GetC
 }
 
 func (s *clusterService) Bootstrap(ctx context.Context, request *tessalyv1.BootstrapRequest) (*tessalyv1.BootstrapResponse, error) {
-	if _, err := s.node.authorizeOperator(ctx); err != nil {
+	if _, err := s.node.authorizeAdministration(ctx); err != nil {
 		return nil, err
 	}
 	return s.node.placement.Bootstrap(ctx, request)
@@ -116,7 +125,7 @@ func (s *clusterService) SetVotersPerZone(ctx context.Context, request *tessalyv
 func (s *clusterService) changeMembership(
 	ctx context.Context, action, name string, change func() (*nodepb.Topology, error),
 ) (*tessalyv1.ChangeMembershipResponse, error) {
-	operator, err := s.node.authorizeOperator(ctx)
+	operator, err := s.node.authorizeAdministration(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +138,7 @@ func (s *clusterService) changeMembership(
 }
 
 func (s *clusterService) ForceVerification(ctx context.Context, request *tessalyv1.ForceVerificationRequest) (*tessalyv1.ForceVerificationResponse, error) {
-	operator, err := s.node.authorizeOperator(ctx)
+	operator, err := s.node.authorizeAdministration(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -112,8 +112,10 @@ func (n *node) loadCredentials() (err error) {
 	if n.credentials, err = pki.Load(n.config.TLS.Files()); err != nil {
 		return err
 	}
-	if identity := n.credentials.Identity(); identity.Role != pki.RoleNode || identity.Name != n.config.Name {
+	if identity := n.credentials.Identity(); !identity.Role.IsMember() || identity.Name != n.config.Name {
 		return fmt.Errorf("tls.certificate_file=%s has identity=%s, expected %s:%s", n.config.TLS.CertificateFile, identity, pki.RoleNode, n.config.Name)
+	} else if identity.Role == pki.RoleGateway && n.config.HasRole(config.RoleStore) {
+		return fmt.Errorf("tls.certificate_file=%s has identity=%s, which requires roles=[%q]", n.config.TLS.CertificateFile, identity, config.RoleGateway)
 	}
 	if err := n.credentials.VerifyOwnCertificate(); err != nil {
 		return fmt.Errorf("tls.certificate_file=%s: %w", n.config.TLS.CertificateFile, err)
@@ -136,6 +138,7 @@ func (n *node) openDirectory() (err error) {
 		Name: n.config.Name, Zone: n.config.Zone, Gateway: n.config.HasRole(config.RoleGateway),
 		NodeAddress: advertised.NodeAddress, GrpcAddress: advertised.GRPCAddress, HttpAddress: advertised.HTTPAddress,
 		IndexMemoryLimit: uint64(n.config.ComputeIndexMemoryLimit(memory.ReadLimit())), FormatLevel: logentry.FormatLevel,
+		Restricted: n.credentials.Identity().Role == pki.RoleGateway,
 	}
 	if n.config.HasRole(config.RoleStore) {
 		n.self.MaxTokenLifetime = int64(n.config.Store.MaxTokenLifetime.Duration)
@@ -214,6 +217,7 @@ func (n *node) createPlacement() {
 	options := placement.Options{
 		Self:              n.self,
 		ConfiguredMembers: slices.Sorted(maps.Keys(n.listDialAddresses())),
+		Seeds:             n.config.Seeds,
 		ReplaceStoreAfter: n.config.Placement.ReplaceStoreAfter.Duration,
 		Credentials:       n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Clock: n.clock, Logger: n.logger,
 	}
@@ -229,7 +233,7 @@ func (n *node) createPlacement() {
 func (n *node) createRecovery() {
 	options := recovery.Options{
 		Self: n.self, Store: n.store, ExpectsVault: n.config.Vault.Expected, MetadataFile: n.directory.locate(metadataFileName),
-		HostFile: n.directory.locate(hostFileName), AuthorizeOperator: n.authorizeOperator, Placement: n.placement,
+		HostFile: n.directory.locate(hostFileName), AuthorizeOperator: n.authorizeAdministration, Placement: n.placement,
 		Credentials: n.credentials, Topology: n.topology, Pool: n.pool, Monitor: n.monitor, Logger: n.logger,
 	}
 	if n.gateway != nil {

@@ -65,6 +65,8 @@ func (n *node) findMembershipProblem() string {
 	switch {
 	case n.stopping.Load():
 		return "the node is stopping"
+	case n.self.Restricted && !isMember:
+		return "the gateway has not joined yet; that needs a seed or peer that answers, a leader of the metadata group, and every member upgraded"
 	case n.topology.Get() == nil:
 		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap', and to replace a lost one, 'tessaly recovery rebuild'"
 	case !isMember:

@@ -29,7 +29,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// MembershipService spreads and changes the topology. Every node serves it, to node certificates only.
+// MembershipService spreads and changes the topology. Every node serves it. A gateway certificate may probe, and change only its own membership.
 type MembershipServiceClient interface {
 	// Probe describes the called node. Every node calls it on every store several times per second.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
@@ -83,7 +83,7 @@ func (c *membershipServiceClient) ChangeTopology(ctx context.Context, in *Topolo
 // All implementations must embed UnimplementedMembershipServiceServer
 // for forward compatibility.
 //
-// MembershipService spreads and changes the topology. Every node serves it, to node certificates only.
+// MembershipService spreads and changes the topology. Every node serves it. A gateway certificate may probe, and change only its own membership.
 type MembershipServiceServer interface {
 	// Probe describes the called node. Every node calls it on every store several times per second.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)

@@ -163,8 +163,10 @@ type Node struct {
 	FormatLevel uint32 `protobuf:"varint,10,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	// The store's store.max_token_lifetime in nanoseconds. Zero for other nodes, and for earlier releases.
 	MaxTokenLifetime int64 `protobuf:"varint,15,opt,name=max_token_lifetime,json=maxTokenLifetime,proto3" json:"max_token_lifetime,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node has a gateway certificate. It joins and leaves by itself, and other nodes take no topology or replica state from it.
+	Restricted    bool `protobuf:"varint,20,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -272,6 +274,13 @@ func (x *Node) GetMaxTokenLifetime() int64 {
 		return x.MaxTokenLifetime
 	}
 	return 0
+}
+
+func (x *Node) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
 }
 
 // GroupPlacement lists the stores that should hold a replica. The group's own Raft configuration
@@ -577,7 +586,7 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -590,7 +599,10 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x12index_memory_limit\x18\t \x01(\x04R\x10indexMemoryLimit\x12!\n" +
 	"\fformat_level\x18\n" +
 	" \x01(\rR\vformatLevel\x12,\n" +
-	"\x12max_token_lifetime\x18\x0f \x01(\x03R\x10maxTokenLifetime\"\xb1\x01\n" +
+	"\x12max_token_lifetime\x18\x0f \x01(\x03R\x10maxTokenLifetime\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x14 \x01(\bR\n" +
+	"restricted\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +

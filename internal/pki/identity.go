@@ -28,6 +28,7 @@ type Role string
 // The roles of the live domain, then those of the vault domain.
 const (
 	RoleNode          Role = "node"
+	RoleGateway       Role = "gateway"
 	RoleOperator      Role = "operator"
 	RoleClient        Role = "client"
 	RoleVaultNode     Role = "vault-node"
@@ -38,7 +39,7 @@ const (
 // Domain returns the domain whose CA may issue the role, or "" for an unknown role.
 func (r Role) Domain() Domain {
 	switch r {
-	case RoleNode, RoleOperator, RoleClient:
+	case RoleNode, RoleGateway, RoleOperator, RoleClient:
 		return DomainLive
 	case RoleVaultNode, RoleVaultOperator, RoleVaultAuditor:
 		return DomainVault
@@ -139,4 +140,7 @@ func ReadUnverifiedIdentity(certificate *x509.Certificate) (Identity, error) {
 	return parseIdentity(certificate)
 }
 
-func (r Role) isServer() bool { return r == RoleNode || r == RoleVaultNode }
+// IsMember reports whether the role is that of a gateway or a store.
+func (r Role) IsMember() bool { return r == RoleNode || r == RoleGateway }
+
+func (r Role) isServer() bool { return r.IsMember() || r == RoleVaultNode }

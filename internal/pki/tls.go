@@ -8,7 +8,7 @@ import (
 
 // NodeServerConfig is for the node listener, which accepts nodes and vault nodes.
 func (c *Credentials) NodeServerConfig() *tls.Config {
-	return c.newServerConfig(tls.RequireAnyClientCert, RoleNode, RoleVaultNode)
+	return c.newServerConfig(tls.RequireAnyClientCert, RoleNode, RoleGateway, RoleVaultNode)
 }
 
 // VaultServerConfig is for the vault's listener, which accepts no certificate of the live CA.
@@ -48,6 +48,15 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, roles ...Ro
 // empty name accepts any server of the cluster with that role. The server is verified by its
 // identity and not by its host name, so the dialed address may be that of a proxy.
 func (c *Credentials) ClientConfig(role Role, name string) *tls.Config {
+	return c.newClientConfig(role, name, func() bool { return false })
+}
+
+// MemberClientConfig is ClientConfig for RoleNode, but also accepts RoleGateway in a handshake for which acceptsGateway returns true.
+func (c *Credentials) MemberClientConfig(name string, acceptsGateway func() bool) *tls.Config {
+	return c.newClientConfig(RoleNode, name, acceptsGateway)
+}
+
+func (c *Credentials) newClientConfig(role Role, name string, acceptsGateway func() bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain and the identity.
@@ -59,7 +68,7 @@ func (c *Credentials) ClientConfig(role Role, name string) *tls.Config {
 			switch {
 			case err != nil:
 				return err
-			case identity.Role != role:
+			case identity.Role != role && (identity.Role != RoleGateway || !acceptsGateway()):
 				return fmt.Errorf("server role=%q, expected %q", identity.Role, role)
 			case name != "" && identity.Name != name:
 				return fmt.Errorf("server name=%q, expected %q", identity.Name, name)

@@ -114,6 +114,12 @@ func (c *Cache) Wait(ctx context.Context) (*nodepb.Topology, error) {
 	}
 }
 
+// IsRestricted reports whether the name is that of a member with a gateway certificate.
+func (c *Cache) IsRestricted(name string) bool {
+	member, _ := c.NodeByName(name)
+	return member.GetRestricted()
+}
+
 // NodeByName returns the node with the given name.
 func (c *Cache) NodeByName(name string) (*nodepb.Node, bool) {
 	node, found := c.current.Load().byName[name]

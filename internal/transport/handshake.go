@@ -38,7 +38,9 @@ func checkPeerFormatLevel(members *topology.Cache, name, protocol string) error 
 
 // newClientConfig offers protocols, and fails the handshake with a node that checkPeerFormatLevel refuses.
 func (c *Connection) newClientConfig(identity *pki.Credentials, protocols ...string) *tls.Config {
-	config := identity.ClientConfig(pki.RoleNode, c.name)
+	config := identity.MemberClientConfig(c.name, func() bool {
+		return c.name == identity.Identity().Name && identity.Identity().Role == pki.RoleGateway || c.members != nil && c.members.IsRestricted(c.name)
+	})
 	config.NextProtos = protocols // gRPC adds HTTP/2.
 	verifyIdentity := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -58,7 +60,7 @@ func (n *NodeServer) RequireFormatLevel(members *topology.Cache) { n.members = m
 
 // checkCallerFormatLevel exempts the vault, which other operators upgrade, and which must go on archiving until they have.
 func (n *NodeServer) checkCallerFormatLevel(ctx context.Context, caller pki.Identity) error {
-	if caller.Role != pki.RoleNode {
+	if !caller.Role.IsMember() {
 		return nil
 	}
 	connection, _ := peer.FromContext(ctx)

@@ -173,9 +173,9 @@ type sharedSender struct {
 	ownCount, sharedCount, announcedCount uint64
 }
 
-// enableSharing is called for a peer whose identity is verified. Only nodes have links.
+// enableSharing is called for a peer whose identity is verified. Only node certificates have links.
 func (s *directStream) enableSharing(multiplexer *Multiplexer, peer pki.Identity) {
-	if multiplexer != nil && multiplexer.isServing.Load() && peer.Role == pki.RoleNode {
+	if multiplexer != nil && multiplexer.isServing.Load() && peer.Role == pki.RoleNode && multiplexer.pool.credentials.Identity().Role == pki.RoleNode {
 		s.shared.multiplexer, s.shared.peerName = multiplexer, peer.Name
 	}
 }

@@ -44,8 +44,13 @@ var vaultServices = []string{
 	nodepb.FeedService_ServiceDesc.ServiceName, nodepb.RestoreApplyService_ServiceDesc.ServiceName, nodepb.RecoveryImportService_ServiceDesc.ServiceName,
 }
 
-// NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing
-// services, and nodes only the other services of package tessaly.node.v1.
+// gatewayServices are the services on the node listener that a gateway certificate may call.
+var gatewayServices = []string{
+	nodepb.ShardService_ServiceDesc.ServiceName, nodepb.MembershipService_ServiceDesc.ServiceName, nodepb.NodeStatusService_ServiceDesc.ServiceName,
+}
+
+// NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing services, gateway
+// certificates only gatewayServices, and nodes all other services of package tessaly.node.v1.
 func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
@@ -96,6 +101,11 @@ func (n *NodeServer) authorizeCall(ctx context.Context, fullMethod string) error
 	if !isServiceAllowed(identity.Role, service) {
 		return status.Errorf(codes.PermissionDenied, "identity=%s may not call %s", identity, fullMethod)
 	}
+	if identity.Role == pki.RoleGateway && n.members != nil {
+		if member, found := n.members.NodeByName(identity.Name); found && !member.GetRestricted() {
+			return status.Errorf(codes.PermissionDenied, "identity=%s has the name of a member with a node certificate; remove that member first", identity)
+		}
+	}
 	if versions := metadata.ValueFromIncomingContext(ctx, wireVersionHeader); len(versions) != 1 || versions[0] != wireVersion {
 		return status.Errorf(codes.FailedPrecondition, "wire_version=%q, expected %q", strings.Join(versions, ","), wireVersion)
 	}
@@ -108,6 +118,8 @@ func isServiceAllowed(role pki.Role, service string) bool {
 		return true
 	case slices.Contains(vaultServices, service):
 		return role == pki.RoleVaultNode
+	case role == pki.RoleGateway:
+		return slices.Contains(gatewayServices, service)
 	default:
 		return role == pki.RoleNode && strings.HasPrefix(service, nodeServicePrefix)
 	}

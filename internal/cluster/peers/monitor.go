@@ -4,6 +4,7 @@ package peers
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -170,6 +171,9 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 
 // Probe probes the named node once, and adopts its topology if that is newer.
 func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse, error) {
+	if name != m.options.Name && m.options.Topology.IsRestricted(name) {
+		return nil, fmt.Errorf("node %q has a gateway certificate, so its topology and clock do not count", name)
+	}
 	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
 	if err != nil {
 		return nil, err

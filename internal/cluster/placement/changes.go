@@ -13,6 +13,7 @@ import (
 
 const (
 	reasonInvalid      = tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT
+	reasonDenied       = tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
 	reasonNotFound     = tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND
 	reasonPrecondition = tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION
 	reasonUnavailable  = tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE

@@ -59,8 +59,9 @@ func ValidateLayout(nodes []*nodepb.Node, shardCount uint32) error {
 		return fmt.Errorf("stores that can hold replicas are in zones=%q, expected at least %d zones so that no zone has a majority",
 			slices.Sorted(maps.Keys(zones)), GroupZoneCount)
 	}
-	if !slices.ContainsFunc(nodes, (*nodepb.Node).GetGateway) {
-		return fmt.Errorf("none of the %d nodes is a gateway", len(nodes))
+	// A restore needs one.
+	if !slices.ContainsFunc(nodes, func(node *nodepb.Node) bool { return node.Gateway && !node.Restricted }) {
+		return fmt.Errorf("none of the %d nodes is a gateway with a node certificate", len(nodes))
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type Options struct {
 	Self *nodepb.Node
 	// ConfiguredMembers are the sorted names of this node and its configured peers.
 	ConfiguredMembers []string
+	// Seeds is config.Node.Seeds.
+	Seeds []string
 	// ReplaceStoreAfter is how long a store must be unreachable before its replicas move. Zero never
 	// moves them.
 	ReplaceStoreAfter time.Duration
@@ -80,6 +82,8 @@ type Manager struct {
 	// Only moveReplicas uses outages, and only announceTopology uses announcementCount.
 	outages           outageTracker
 	announcementCount int
+	// gatewayContacts belongs to removeDeadGateways. It has the monotonic time of each restricted gateway's last answer.
+	gatewayContacts map[string]time.Duration
 	// proposalMutex lets one topology proposal be in flight at a time.
 	proposalMutex sync.Mutex
 }
@@ -112,14 +116,16 @@ func (m *Manager) CountLeaderTargets() (count int) {
 
 // Run works until ctx ends. It returns an error only if a replica cannot be created.
 func (m *Manager) Run(ctx context.Context) error {
-	if _, err := m.options.Topology.Wait(ctx); err != nil {
-		return nil
-	}
+	defer m.leaveCluster(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
 
+	tasks.Go(func() { m.askSeeds(ctx) })
+	if _, err := m.options.Topology.Wait(ctx); err != nil {
+		return nil
+	}
 	tasks.Go(func() { m.repeatStep(ctx, "update own membership", m.updateOwnMembership) })
 	if m.options.Host != nil {
 		if err := m.createInitialReplicas(ctx); err != nil {
@@ -131,6 +137,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		tasks.Go(func() { m.repeatStep(ctx, "remove moved replicas", m.removeMovedReplicas) })
 		tasks.Go(func() { m.repeatStep(ctx, "move replicas", m.moveReplicas) })
 		tasks.Go(func() { m.repeatStep(ctx, "announce topology", m.announceTopology) })
+		tasks.Go(func() { m.repeatStep(ctx, "remove dead gateways", m.removeDeadGateways) })
 	}
 	<-ctx.Done()
 	return nil
@@ -172,11 +179,14 @@ func (m *Manager) listReplicas() []multiraft.Status {
 	return statuses
 }
 
-// updateOwnMembership reports new addresses, roles or a new data directory of a node that is a member.
+// updateOwnMembership reports new addresses, roles or a new data directory of a member, and adds a restricted gateway.
 func (m *Manager) updateOwnMembership(ctx context.Context, view *clusterView) error {
 	m.options.Pool.CloseRemovedNodes()
 	member := findNode(view.topology, m.options.Self.Name)
-	if member == nil || isDescribedBy(member, m.options.Self) {
+	if member == nil && m.options.Self.Restricted {
+		_, err := m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_AddNode{AddNode: m.options.Self}})
+		return err
+	} else if member == nil || isDescribedBy(member, m.options.Self) {
 		return nil
 	}
 	if err := m.CheckNotReplaced(); err != nil {

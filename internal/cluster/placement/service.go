@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 )
 
 type membershipService struct {
@@ -58,8 +58,11 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 	return response, nil
 }
 
-func (s *membershipService) ProposeBootstrap(_ context.Context, proposed *nodepb.Topology) (*nodepb.Topology, error) {
+func (s *membershipService) ProposeBootstrap(ctx context.Context, proposed *nodepb.Topology) (*nodepb.Topology, error) {
 	options := &s.manager.options
+	if caller, err := options.Credentials.IdentifyCaller(ctx); err != nil || caller.Role != pki.RoleNode {
+		return nil, apierror.New(reasonDenied, "caller=%s may not bootstrap a cluster", caller)
+	}
 	clusterID := options.Credentials.Identity().ClusterID
 	if proposed.Version != 1 || proposed.ClusterId != clusterID {
 		return nil, apierror.New(reasonInvalid, "bootstrap: version=%d cluster_id=%q, expected 1 and %q", proposed.Version, proposed.ClusterId, clusterID)
@@ -74,13 +77,19 @@ func (s *membershipService) ProposeBootstrap(_ context.Context, proposed *nodepb
 }
 
 func (s *membershipService) ChangeTopology(ctx context.Context, change *nodepb.TopologyChange) (*nodepb.Topology, error) {
-	if updated := change.GetUpdateNode(); updated != nil {
-		if caller, err := s.manager.options.Credentials.IdentifyCaller(ctx); err != nil || caller.Name != updated.Name {
-			return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "caller=%q may not update node %q", caller.Name, updated.Name)
-		}
-		if err := s.manager.requireNoOtherProcess(ctx, updated); err != nil {
-			return nil, err
-		}
+	caller, err := s.manager.options.Credentials.IdentifyCaller(ctx)
+	switch updated := change.GetUpdateNode(); {
+	case err != nil:
+		err = apierror.New(reasonDenied, "change topology: %v", err)
+	case caller.Role == pki.RoleGateway:
+		err = s.manager.authorizeGatewayChange(ctx, caller.Name, change)
+	case updated != nil && caller.Name != updated.Name:
+		err = apierror.New(reasonDenied, "caller=%q may not update node %q", caller.Name, updated.Name)
+	case updated != nil:
+		err = s.manager.requireNoOtherProcess(ctx, updated)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return s.manager.commitChange(ctx, change)
 }

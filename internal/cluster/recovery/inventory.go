@@ -38,6 +38,11 @@ func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers inv
 	for index, response := range responses {
 		if response == nil {
 			unreachable = append(unreachable, names[index])
+		} else if member, _ := m.options.Topology.NodeByName(names[index]); member.GetRestricted() {
+			// A gateway certificate is a witness, and nothing else.
+			answers = append(answers, &nodepb.InspectGroupsResponse{
+				Node: member, TopologyVersion: min(response.TopologyVersion, m.options.Topology.Get().GetVersion()), GatewayPositions: response.GatewayPositions,
+			})
 		} else {
 			answers = append(answers, response)
 		}

@@ -155,3 +155,8 @@ func findErrorInfo(received *status.Status) *errdetails.ErrorInfo {
 	}
 	return nil
 }
+
+// ErrRestrictedGateway refuses an operator's call that a gateway certificate cannot carry out. It is UNAVAILABLE, so that the
+// client tries its other endpoints.
+var ErrRestrictedGateway = New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+	"this gateway has a gateway certificate, so it cannot manage restores, recoveries or members; use a gateway with a node certificate")

@@ -34,7 +34,7 @@ func (c *Cluster) IssueFiles(t testing.TB, identity pki.Identity) pki.Files {
 	if identity.Role.Domain() == pki.DomainVault {
 		authority = c.Vault
 	}
-	if identity.Role == pki.RoleNode || identity.Role == pki.RoleVaultNode {
+	if identity.Role.IsMember() || identity.Role == pki.RoleVaultNode {
 		request.Hosts = []string{"127.0.0.1", "localhost"}
 	}
 	pair, err := authority.Issue(request)
