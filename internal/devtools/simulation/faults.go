@@ -59,6 +59,7 @@ var faults = []fault{
 	{"sealed-backup", scopeSafety, (*run).reuseSealAfterBackup},
 	{"power-cycle", scopeSafety, (*run).cutAllPower},
 	{"cut-transfers", scopeSafety, (*run).transferDuringCuts},
+	{"returning-leaders", scopeSafety, (*run).returnLeaders},
 	{"failovers", scopeSafety, (*run).deposeLeaders},
 	{"second-host", scopeSafety, (*run).startOnSecondHost},
 	{firstHostFault, scopeSafety, (*run).returnToFirstHost},

@@ -404,6 +404,30 @@ func (r *run) transferDuringCuts(*server) func() {
 	return doNothing
 }
 
+// returnLeaders holds back what a gateway sends to a leader, while the shards move to another store and then to that one.
+func (r *run) returnLeaders(*server) func() {
+	stores := filter(r.servers, (*server).isStore)
+	for range 2 {
+		leader := r.findLeader(rand.Uint32N(r.shardCount))
+		if leader == nil {
+			break
+		}
+		heal := cutLinks(listLinks([]*server{pick(filter(r.servers, (*server).isGateway))}, []*server{leader}))
+		for _, successor := range []*server{pick(stores), leader} {
+			time.Sleep(drawDuration(100*time.Millisecond, 400*time.Millisecond))
+			for shard := range r.shardCount {
+				if current := r.findLeader(shard); current != nil {
+					r.transferShardTo(shard, current, successor)
+				}
+			}
+		}
+		time.Sleep(50 * time.Millisecond)
+		heal()
+		time.Sleep(300 * time.Millisecond)
+	}
+	return doNothing
+}
+
 // deposeLeaders cuts off each new leader of a shard just after its election, and lets the previous one rejoin. That
 // leaves uncommitted entries of several terms in the logs and at the gateways.
 func (r *run) deposeLeaders(*server) func() {

@@ -322,7 +322,15 @@ func TestAdminRevocation(t *testing.T) {
 			s.add(start, start+1, history.UseAdminToken, history.Request{Account: testAccount, TokenID: "t"}).Outcome = outcome
 		}
 	}
+	commitAt := func(commitTime int) func(*script) {
+		return func(s *script) {
+			s.add(30, 40, history.RevokeToken, tokenRequest)
+			s.add(50, 51, history.FindLastAdminWrite, tokenRequest).Result.CommitTime = convertMilliseconds(commitTime)
+		}
+	}
 	runScripts(t, map[string]scriptCase{
+		"commits during":  {build: commitAt(40)},
+		"commits after":   {commitAt(41), []string{AdminRevocation}},
 		"refused before":  {useAroundRevocation(28, history.Rejected), []string{AdminRevocation}},
 		"refused during":  {build: useAroundRevocation(29, history.Rejected)},
 		"accepted during": {build: useAroundRevocation(40, history.OK)},

@@ -94,21 +94,34 @@ func findIssues(account *partition) map[string]*history.Event {
 	return issues
 }
 
-// checkAdminRevocation requires that an admin token authenticates requests until its revocation is sent, and
-// none after that is acknowledged.
+// checkAdminRevocation requires that an admin token authenticates requests until its revocation is sent. Once that is
+// acknowledged, it authenticates none, and none of its writes commits.
 func checkAdminRevocation(x *index, result *Result) {
 	for _, use := range filterEvents(x.byKind[history.UseAdminToken], isDecided) {
-		var writes []*history.Event
-		for _, account := range x.selectPartitions(use.Request) {
-			writes = append(writes, account.writes...)
-		}
-		switch position := slices.IndexFunc(writes, func(write *history.Event) bool { return write.Kind.IsRevocation() }); {
-		case position < 0 || use.End < writes[position].Start:
+		switch revocation := x.findAdminRevocation(use); {
+		case x.hasLostWrites(use):
+		case revocation == nil || use.End < revocation.Start:
 			result.expect(use.Outcome == history.OK, "an admin token was refused before its revocation", use)
-		case writes[position].Outcome == history.OK && writes[position].End < use.Start:
-			result.expect(use.Outcome != history.OK, "an admin token was accepted after its revocation", writes[position], use)
+		case revocation.Outcome == history.OK && revocation.End < use.Start:
+			result.expect(use.Outcome != history.OK, "an admin token was accepted after its revocation", revocation, use)
 		}
 	}
+	for _, last := range x.selectEvents(history.FindLastAdminWrite, history.OK) {
+		if revocation := x.findAdminRevocation(last); revocation != nil && revocation.Outcome == history.OK && !x.hasLostWrites(last) {
+			result.expect(last.Result.CommitTime <= revocation.End.Add(x.sumClockErrors(revocation)),
+				"a write of an admin token committed after its revocation", revocation, last)
+		}
+	}
+}
+
+// findAdminRevocation returns nil if no revocation of the event's admin token was sent.
+func (x *index) findAdminRevocation(event *history.Event) *history.Event {
+	for _, account := range x.selectPartitions(event.Request) {
+		if position := slices.IndexFunc(account.writes, func(write *history.Event) bool { return write.Kind.IsRevocation() }); position >= 0 {
+			return account.writes[position]
+		}
+	}
+	return nil
 }
 
 // checkFalseInvalid requires that an issued token is valid until a request that could invalidate it is sent.

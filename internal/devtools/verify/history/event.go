@@ -44,6 +44,8 @@ const (
 	// UseAdminToken is a request whose only credential is the admin token TokenID, which is issued and is changed
 	// only by its revocation. OK means that the gateway accepted the token, and Rejected that it did not.
 	UseAdminToken Kind = "use_admin_token"
+	// FindLastAdminWrite reads the latest CommitTime among the writes of the admin token TokenID. It is zero if there is none.
+	FindLastAdminWrite Kind = "find_last_admin_write"
 	// OpenRestore spans all attempts to open the job for Prefix and TargetTime.
 	OpenRestore Kind = "open_restore"
 	// ApplyRestore spans from the job's first approval to the status that reports it finished.

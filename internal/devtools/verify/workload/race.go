@@ -47,6 +47,7 @@ func (w *Workload) RunRaces(ctx context.Context, stop <-chan struct{}, meanInter
 		r.repeat(ctx, stop, primary, 2*meanInterval, (*worker).writeHotAccount)
 		r.repeat(ctx, stop, primary, meanInterval, (*worker).readAnyRecord)
 	}
+	r.repeat(ctx, stop, nil, meanInterval, (*worker).runAdminRace)
 	r.requests.Wait()
 }
 
