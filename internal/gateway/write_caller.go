@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/gateway/write"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -29,6 +30,26 @@ func (c writeCaller) TryAuthenticate(ctx context.Context) *nodepb.Principal {
 	}
 	attempt := allocateCheck()
 	attempt.begin(c.gateway, nil, c.gateway.readClocks(), c.sendTime)
+	return c.tryCheck(attempt)
+}
+
+// TryAuthenticateSince implements write.FencedCaller. Expiry is decided by the current time.
+func (c writeCaller) TryAuthenticateSince(since freshness.Instant) *nodepb.Principal {
+	if c.adminToken == "" {
+		return nil
+	}
+	now, rounds := c.gateway.readClocks(), &c.gateway.prober.barrier
+	// The writes of the next tick need a later proof, which no check may bring.
+	if next := min(since.Monotonic+write.TickInterval, now.Monotonic); rounds.GetCompletedTime() <= next {
+		rounds.Request(next)
+	}
+	attempt := allocateCheck()
+	attempt.begin(c.gateway, nil, now, 0)
+	attempt.arrival, attempt.sendTime = since, 0
+	return c.tryCheck(attempt)
+}
+
+func (c writeCaller) tryCheck(attempt *check) *nodepb.Principal {
 	if !attempt.tryNow(c.adminToken, attempt.response) || requireValidToken(attempt) != nil {
 		return nil
 	}

@@ -105,6 +105,9 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 			},
 		}
 	}
+	if request.GetIsProvisional() && len(tasks) > 0 {
+		guardProvisionalTask(&tasks[0])
+	}
 	s.pacing.paceLargeBatch(tasks, len(request.GetOperations()))
 	return tasks
 }

@@ -174,6 +174,26 @@ var mutants = []mutant{
 		replace("store/follow/publisher.go", "Store(p.leader.GetReleasedFloor())", "Store(1)"),
 	},
 	{
+		"a leader ignores its fences", "delay,stall", checker.AdminRevocation,
+		replace("store/authorizationfences.go", "f.entries.isEmpty() && f.ranges.isEmpty()", "true"),
+	},
+	{
+		"a leader ignores the term of an authorization", "returning-leaders", checker.AdminRevocation,
+		replace("store/authorizationfences.go", "request.GetAuthorizationTerm() == 0", "true"),
+	},
+	{
+		"an authorization outlasts its route", "returning-leaders,transfer,stall", checker.AdminRevocation,
+		replace("gateway/write/authorization.go", " || leader.CreateTime.After(a.monotonicStartTime)", ""),
+	},
+	{
+		"a provisional authorization uses any proof", "one-way,stall,partial-partition", checker.AdminRevocation,
+		replace("gateway/write/provisional.go", "TryAuthenticateSince(sample.instant)", "TryAuthenticateSince(freshness.Instant{})"),
+	},
+	{
+		"a provisional write is denied", "delay,stall", checker.AdminRevocation,
+		replace("store/provisional.go", " || outcome.Results[0].GetError() != nil", ""),
+	},
+	{
 		"log frame not synced", "power-cycle", checker.Linearizability,
 		replace("raft/raftlog/blockwriter.go", "return w.file.SyncData()", "return nil"),
 	},

@@ -17,6 +17,8 @@ type authorization struct {
 	startTime int64
 	// monotonicStartTime is the same instant.
 	monotonicStartTime time.Time
+	// isProvisional is set if that precedes the write's arrival.
+	isProvisional bool
 }
 
 // computeDeadline returns nodepb.WriteRequest.authorization_deadline. An operator's write has none, so that it depends on no clock.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
 )
@@ -42,7 +41,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	// Validate the request as it arrived.
-	(*writeCall).classifyRequest, (*writeCall).admitRequest,
+	(*writeCall).confirmIneligibleRequest, (*writeCall).classifyRequest, (*writeCall).admitRequest,
 	// Resolve it to parts for the shards, and check what depends on those.
 	(*writeCall).resolveReferences, (*writeCall).prepareParts, (*writeCall).checkLifetimes, (*writeCall).checkPrefixRequestID,
 	// Commit what must precede the parts.
@@ -55,12 +54,8 @@ func (c *writeCall) run() {
 			c.mayWait = true
 			c.writer.workers.start(c.run)
 			return
-		} else if err != nil && apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
-			// A shard gives this as the result of each operation too.
-			c.finish(buildFailedResults(err, len(c.operations)), nil)
-			return
 		} else if err != nil {
-			c.finish(nil, err)
+			c.reject(err)
 			return
 		}
 	}

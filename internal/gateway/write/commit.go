@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/gateway/admit"
@@ -28,6 +29,14 @@ func (c *writeCall) chargeRevocations() error {
 		return admit.ErrMustWait
 	}
 	c.unpaid = revocationCharge{}
+	if err := c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge); err == nil || !c.isProvisional ||
+		apierror.ReasonOf(err) != tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+		return err
+	}
+	// The limit may just have been raised.
+	if err := c.confirmAuthorization(c.ctx); err != nil {
+		return err
+	}
 	return c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 }
 

@@ -12,7 +12,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -53,7 +52,7 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 	}
 	p := &forwardedPart{writePart: part, write: w, call: writer.options.Leaders.NewCall(ctx, part.shard.number), share: share, startTime: time.Now()}
 	p.waiter = part.shard.backlog.waiting.addWrite(s.reserved)
-	p.authorization = authorization{principal: s.principal, startTime: s.arrival.latestClockTime, monotonicStartTime: s.arrival.monotonicTime}
+	p.authorization = s.authorization
 	if leader, err := p.call.FindRoute(); err != nil {
 		p.finish(nil, err)
 	} else if leader == nil || p.authorization.isOutdated(leader) || !p.tryStartAttempt(leader) {
@@ -68,6 +67,7 @@ func (p *forwardedPart) buildRequest(leader *routing.Route) *nodepb.WriteRequest
 		Principal:              p.authorization.principal,
 		AuthorizationDeadline:  p.authorization.computeDeadline(),
 		AuthorizationTerm:      leader.Term,
+		IsProvisional:          p.authorization.isProvisional,
 		RequestId:              p.write.requestID,
 		Fingerprint:            p.write.fingerprint,
 		UnresolvedSecrets:      s.unresolvedSecrets,
@@ -120,7 +120,10 @@ func (p *forwardedPart) endAttempt(results []*tessalyv1.WriteResult, err error) 
 	if err != nil && p.cancelCall != nil {
 		p.cancelCall()
 	}
-	if isFinal, err := p.call.RecordAttempt(err); isFinal {
+	if p.authorization.isProvisional && status.Code(err) == codes.Unauthenticated {
+		// The attempt has had no effect, so the next one is the first.
+		p.write.sender.writer.workers.start(p.runAttempts)
+	} else if isFinal, err := p.call.RecordAttempt(err); isFinal {
 		p.finish(results, err)
 	} else {
 		p.write.sender.writer.workers.start(p.runAttempts)
@@ -132,7 +135,7 @@ func (p *forwardedPart) runAttempts() {
 	// rejection is set if the caller has lost its access before anything was sent.
 	var rejection error
 	err := p.call.Run(func(ctx context.Context, leader *routing.Route) (err error) {
-		if p.authorization.isOutdated(leader) {
+		if p.authorization.isProvisional || p.authorization.isOutdated(leader) {
 			renewed, err := p.write.sender.renewAuthorization(ctx)
 			if err != nil {
 				if !p.call.HasFailedAttempt() && status.Code(err) == codes.Unauthenticated {
@@ -176,8 +179,7 @@ func (p *forwardedPart) withholdUnrecordedRejections() {
 	if !p.call.HasFailedAttempt() || p.operations[0].GetImportStep().GetDryRun() {
 		return
 	}
-	access := registry.NewAccess(p.authorization.principal)
-	if p.write.requestID != "" && (access.AllowsAny(registry.PermissionWrite) || access.AllowsAny(registry.PermissionRevoke)) {
+	if p.write.requestID != "" && mayWrite(p.authorization.principal) {
 		return
 	}
 	for index, result := range p.results {

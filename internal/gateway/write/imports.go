@@ -14,6 +14,9 @@ import (
 
 // ImportTokens is that method of the registry service.
 func (r *Request) ImportTokens(ctx context.Context, request *tessalyv1.ImportTokensRequest) (*tessalyv1.ImportTokensResponse, error) {
+	if err := r.confirmAuthorization(ctx); err != nil {
+		return nil, err
+	}
 	writer, principal := r.writer, r.principal
 	access := registry.NewAccess(principal)
 	if err := access.RequireOperator("import tokens"); err != nil {

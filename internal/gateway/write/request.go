@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -20,10 +21,10 @@ type Caller interface {
 
 // Request is a call whose caller has been authenticated. It is used for one write.
 type Request struct {
-	writer    *Writer
-	caller    Caller
-	principal *nodepb.Principal
-	arrival   writeArrival
+	writer *Writer
+	caller Caller
+	authorization
+	arrival writeArrival
 }
 
 // BeginRequest dates a unary call, and then authenticates its caller, which may wait.
@@ -32,8 +33,8 @@ func (w *Writer) BeginRequest(ctx context.Context, caller Caller) (*Request, err
 	if err != nil {
 		return nil, err
 	}
-	begun := &Request{writer: w, caller: caller, arrival: arrival, principal: caller.TryAuthenticate(ctx)}
-	if begun.principal == nil {
+	begun := &Request{writer: w, caller: caller, arrival: arrival}
+	if !begun.tryAuthorize(ctx) {
 		begun.principal, err = caller.Authenticate(ctx)
 	}
 	return begun, err
@@ -50,7 +51,7 @@ func (r *Request) WriteOne(ctx context.Context, operation *tessalyv1.Operation) 
 // WriteBatch returns one result for each operation. An error other than UNAVAILABLE means that nothing has changed.
 func (r *Request) WriteBatch(ctx context.Context, batch *tessalyv1.BatchWriteRequest) ([]*tessalyv1.WriteResult, error) {
 	if err := registry.ValidateBatch(batch); err != nil {
-		return nil, err
+		return nil, cmp.Or(r.confirmAuthorization(ctx), err)
 	}
 	return r.write(ctx, batch.GetRequestId(), batch.GetOperations())
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tessaly/registry/internal/base/parallel"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -67,8 +66,8 @@ func (w *Writer) callFindRequestID(
 func (c *writeCall) requireUnusedRequestID(shards []*shard) error {
 	if !c.hasChosenID {
 		return nil
-	} else if !c.mayWait {
-		return admit.ErrMustWait
+	} else if err := c.prepareToWait(); err != nil {
+		return err
 	}
 	found, err := c.lookUpRequestID(c.ctx, shards, c.fingerprint)
 	if found.isReused {
@@ -90,8 +89,8 @@ func (c *writeCall) checkPrefixRequestID() error {
 func (c *writeCall) rejectUnlessRepeat(rejection error, parts []*writePart) error {
 	if !c.hasSuppliedID {
 		return rejection
-	} else if !c.mayWait {
-		return admit.ErrMustWait
+	} else if err := c.prepareToWait(); err != nil {
+		return err
 	}
 	shards := make([]*shard, len(parts))
 	for index, part := range parts {

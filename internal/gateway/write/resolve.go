@@ -15,8 +15,10 @@ const minLargeRequestBytes = 256 << 10
 // resolveReferences completes the operations that name a secret or omit a lifetime.
 func (c *writeCall) resolveReferences() error {
 	writer, revocations, rotations := c.writer, listSecretRevocations(c.operations), listRotationsWithoutLifetime(c.operations)
-	if !c.mayWait && len(revocations)+len(rotations) > 0 {
-		return admit.ErrMustWait
+	if len(revocations)+len(rotations) > 0 {
+		if err := c.prepareToWait(); err != nil {
+			return err
+		}
 	}
 	c.secrets = revocations
 	unresolved, err := writer.resolveSecrets(c.ctx, revocations)

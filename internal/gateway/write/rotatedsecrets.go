@@ -4,7 +4,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/gateway/admit"
 )
 
 // checkRotatedSecrets keeps a rotation from replacing an imported token whose secret has a tombstone. The token's shard lacks
@@ -21,8 +20,8 @@ func (c *writeCall) checkRotatedSecrets() error {
 	}
 	if len(ids) == 0 {
 		return nil
-	} else if !c.mayWait {
-		return admit.ErrMustWait
+	} else if err := c.prepareToWait(); err != nil {
+		return err
 	}
 	aliases, err := c.writer.options.State.ProveAliases(c.ctx, digests)
 	for position := 0; err == nil && position < len(aliases); position++ {

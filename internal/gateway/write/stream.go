@@ -15,7 +15,6 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/routing"
-	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/callstream"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
@@ -135,8 +134,10 @@ func (s *writeStream) receiveCalls(stream tessalyv1.RegistryService_WriteStreamS
 			continue
 		}
 		writer := s.writer
-		received := &streamedWrite{stream: s, call: call, chargedBytes: byteCount, arrival: writer.stampWrite(call.GetAttemptTimeUnixNanos())}
-		received.caller = s.bindCaller(call.GetSendTimeUnixNanos())
+		received := &streamedWrite{stream: s, call: call, chargedBytes: byteCount}
+		received.request = Request{
+			writer: writer, arrival: writer.stampWrite(call.GetAttemptTimeUnixNanos()), caller: s.bindCaller(call.GetSendTimeUnixNanos()),
+		}
 		received.ctx, received.cancel = context.WithTimeout(s.ctx, cmp.Or(time.Duration(call.GetTimeoutMillis())*time.Millisecond, routing.LeaderTimeout))
 		if !isInline || !received.tryStart(false) {
 			writer.workers.start(received.start)
@@ -151,29 +152,29 @@ type streamedWrite struct {
 	call    *tessalyv1.WriteCall
 	ctx     context.Context
 	cancel  context.CancelFunc
-	arrival writeArrival
-	caller  Caller
+	request Request
 	// chargedBytes is removed from the stream's charge once admission takes over.
 	chargedBytes int
 }
 
 // tryStart is start that returns false instead of waiting for the authentication.
 func (w *streamedWrite) tryStart(mayWait bool) bool {
-	principal := w.caller.TryAuthenticate(w.ctx)
-	if principal != nil {
-		w.startAuthenticated(principal, nil, mayWait)
+	isAuthorized := w.request.tryAuthorize(w.ctx)
+	if isAuthorized {
+		w.startAuthenticated(nil, mayWait)
 	}
-	return principal != nil
+	return isAuthorized
 }
 
 func (w *streamedWrite) start() {
 	if !w.tryStart(true) {
-		principal, err := w.caller.Authenticate(w.ctx)
-		w.startAuthenticated(principal, err, true)
+		var err error
+		w.request.principal, err = w.request.caller.Authenticate(w.ctx)
+		w.startAuthenticated(err, true)
 	}
 }
 
-func (w *streamedWrite) startAuthenticated(principal *nodepb.Principal, err error, mayWait bool) {
+func (w *streamedWrite) startAuthenticated(err error, mayWait bool) {
 	s, operation := w.stream, w.call.GetOperation()
 	s.charge.Remove(w.chargedBytes)
 	// A stream that sends too many revocations is slowed down instead of refused. Admission bounds the other writes from
@@ -199,7 +200,7 @@ func (w *streamedWrite) startAuthenticated(principal *nodepb.Principal, err erro
 		return
 	}
 	started := &writeCall{
-		writeSender: writeSender{Request: Request{writer: s.writer, caller: w.caller, principal: principal, arrival: w.arrival}},
+		writeSender: writeSender{Request: w.request},
 		ctx:         w.ctx, requestID: registry.GetRequestID(operation), operations: []*tessalyv1.Operation{operation}, mayWait: mayWait, done: done,
 	}
 	started.run()

@@ -60,6 +60,7 @@ type Writer struct {
 	revocations revocationLimiter
 	metrics     *metrics
 	workers     workerPool
+	samples     timeSamples
 	// shards is empty until Start.
 	shards atomic.Pointer[[]*shard]
 	// draining is closed by DrainStreams.
@@ -105,6 +106,7 @@ func (w *Writer) Start(shardCount uint32) {
 func (w *Writer) Tick() {
 	now := w.options.Clock.Monotonic()
 	w.revocations.credits.removeExpired(now)
+	w.recordTimeSample()
 	w.pauses.recordTick(w.stampWrite(0))
 	for _, ticked := range w.getShards() {
 		ticked.backlog.tick(now)

@@ -91,5 +91,6 @@ func (w *testWriter) advanceTerm() {
 }
 
 func (w *testWriter) buildRequest(principal *nodepb.Principal, arrival writeArrival) *Request {
-	return &Request{writer: w.Writer, caller: fixedCaller{principal}, principal: principal, arrival: arrival}
+	return &Request{writer: w.Writer, caller: fixedCaller{principal}, arrival: arrival,
+		authorization: authorization{principal: principal, startTime: arrival.latestClockTime, monotonicStartTime: arrival.monotonicTime}}
 }
