@@ -1848,6 +1848,121 @@ func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
 	return 0
 }
 
+type FindPositionRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// logentry.ShortenHash of the entry at sequence.
+	Hash          uint64 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPositionRequest) Reset() {
+	*x = FindPositionRequest{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPositionRequest) ProtoMessage() {}
+
+func (x *FindPositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPositionRequest.ProtoReflect.Descriptor instead.
+func (*FindPositionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FindPositionRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindPositionRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FindPositionRequest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+type FindPositionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica has committed that entry, and still has every later one.
+	Found bool `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// The replica's last committed entry.
+	Position      *logentry.Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPositionResponse) Reset() {
+	*x = FindPositionResponse{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPositionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPositionResponse) ProtoMessage() {}
+
+func (x *FindPositionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPositionResponse.ProtoReflect.Descriptor instead.
+func (*FindPositionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FindPositionResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *FindPositionResponse) GetPosition() *logentry.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1859,7 +1974,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1986,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1999,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -1918,7 +2033,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2045,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2058,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -2007,7 +2122,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2134,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2147,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -2121,7 +2236,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2248,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2261,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -2210,7 +2325,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2337,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2350,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -2269,7 +2384,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2396,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2409,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -2346,7 +2461,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2473,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2486,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -2462,7 +2577,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2589,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2602,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -2536,7 +2651,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2663,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2676,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2599,7 +2714,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2726,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2739,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2673,7 +2788,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2800,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2813,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2735,7 +2850,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2862,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2875,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2825,7 +2940,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2952,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2965,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -2901,7 +3016,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3028,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3041,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -3009,7 +3124,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3136,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3149,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -3054,7 +3169,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3181,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3194,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -3112,7 +3227,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3239,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3252,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -3354,7 +3469,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tessaly.node.v1.IndexUsageR\x05value:\x028\x01\"U\n" +
 	"\x18ReportIndexUsageResponse\x129\n" +
-	"\x19median_served_shard_count\x18\x01 \x01(\rR\x16medianServedShardCount\"W\n" +
+	"\x19median_served_shard_count\x18\x01 \x01(\rR\x16medianServedShardCount\"[\n" +
+	"\x13FindPositionRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"g\n" +
+	"\x14FindPositionResponse\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x129\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x86\x02\n" +
@@ -3467,7 +3589,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x03R\n" +
-	"leaderTime2\xe9\a\n" +
+	"leaderTime2\xc6\b\n" +
 	"\fShardService\x12F\n" +
 	"\x05Write\x12\x1d.tessaly.node.v1.WriteRequest\x1a\x1e.tessaly.node.v1.WriteResponse\x12M\n" +
 	"\vWriteStream\x12\x1b.tessaly.node.v1.WriteCalls\x1a\x1d.tessaly.node.v1.WriteReplies(\x010\x01\x12C\n" +
@@ -3477,7 +3599,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x11ChargeRevocations\x12).tessaly.node.v1.ChargeRevocationsRequest\x1a*.tessaly.node.v1.ChargeRevocationsResponse\x12X\n" +
 	"\vReportDebts\x12#.tessaly.node.v1.ReportDebtsRequest\x1a$.tessaly.node.v1.ReportDebtsResponse\x12g\n" +
 	"\x10ReportIndexUsage\x12(.tessaly.node.v1.ReportIndexUsageRequest\x1a).tessaly.node.v1.ReportIndexUsageResponse\x12Z\n" +
-	"\x14ReadValiditySnapshot\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12M\n" +
+	"\x14ReadValiditySnapshot\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12[\n" +
+	"\fFindPosition\x12$.tessaly.node.v1.FindPositionRequest\x1a%.tessaly.node.v1.FindPositionResponse\x12M\n" +
 	"\x06Follow\x12\x1e.tessaly.node.v1.FollowRequest\x1a\x1f.tessaly.node.v1.FollowResponse(\x010\x01\x12T\n" +
 	"\tProbeLogs\x12 .tessaly.node.v1.LogProbeRequest\x1a!.tessaly.node.v1.LogProbeResponse(\x010\x01B-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
@@ -3493,7 +3616,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
@@ -3520,114 +3643,119 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*ReportDebtsResponse)(nil),         // 22: tessaly.node.v1.ReportDebtsResponse
 	(*ReportIndexUsageRequest)(nil),     // 23: tessaly.node.v1.ReportIndexUsageRequest
 	(*ReportIndexUsageResponse)(nil),    // 24: tessaly.node.v1.ReportIndexUsageResponse
-	(*SnapshotRequest)(nil),             // 25: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),               // 26: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),               // 27: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                    // 28: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),             // 29: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),            // 30: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                  // 31: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),                // 32: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),             // 33: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),                // 34: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),                 // 35: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),              // 36: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                  // 37: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),                 // 38: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),             // 39: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),              // 40: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                       // 41: tessaly.node.v1.Grant
-	nil,                                 // 42: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	nil,                                 // 43: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	nil,                                 // 44: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 45: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 48: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 49: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 50: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 51: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 52: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 53: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 54: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 55: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 56: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 57: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 58: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 59: tessaly.logentry.v1.Mutation
+	(*FindPositionRequest)(nil),         // 25: tessaly.node.v1.FindPositionRequest
+	(*FindPositionResponse)(nil),        // 26: tessaly.node.v1.FindPositionResponse
+	(*SnapshotRequest)(nil),             // 27: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 28: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 29: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 30: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 31: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 32: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 33: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 34: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 35: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 36: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 37: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 38: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 39: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 40: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 41: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 42: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 43: tessaly.node.v1.Grant
+	nil,                                 // 44: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	nil,                                 // 45: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 48: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 49: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 50: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 51: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 52: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 53: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 54: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 55: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 56: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 57: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 58: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 59: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 60: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 61: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	51, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	53, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	52, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	54, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	8,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	52, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	54, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	6,  // 8: tessaly.node.v1.WriteReply.offer:type_name -> tessaly.node.v1.CommitOffer
 	0,  // 9: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	10, // 10: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	11, // 11: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	53, // 12: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	54, // 13: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	55, // 14: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	55, // 12: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	56, // 13: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	57, // 14: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
 	14, // 15: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	42, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	43, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	44, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	45, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
 	0,  // 18: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	53, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	44, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	45, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	46, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	47, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	48, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	49, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	56, // 26: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	57, // 27: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	58, // 28: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	35, // 29: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	32, // 30: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	33, // 31: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	34, // 32: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	28, // 33: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	31, // 34: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	50, // 35: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	37, // 36: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	38, // 37: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	41, // 38: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	40, // 39: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	59, // 40: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	21, // 41: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	21, // 42: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 43: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 44: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 45: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	9,  // 46: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	13, // 47: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	16, // 48: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	18, // 49: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	20, // 50: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	23, // 51: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	25, // 52: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	27, // 53: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	29, // 54: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 55: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	7,  // 56: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	12, // 57: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	15, // 58: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	17, // 59: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	19, // 60: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	22, // 61: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	24, // 62: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	26, // 63: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	36, // 64: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	30, // 65: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	55, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	46, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	47, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	48, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	49, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	50, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	51, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	58, // 26: tessaly.node.v1.FindPositionResponse.position:type_name -> tessaly.logentry.v1.Position
+	58, // 27: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	59, // 28: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	60, // 29: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	37, // 30: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	34, // 31: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	35, // 32: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	36, // 33: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	30, // 34: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	33, // 35: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	52, // 36: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	39, // 37: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	40, // 38: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	43, // 39: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	42, // 40: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	61, // 41: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	21, // 42: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	21, // 43: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 45: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 46: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	9,  // 47: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	13, // 48: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	16, // 49: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	18, // 50: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	20, // 51: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	23, // 52: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	27, // 53: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	25, // 54: tessaly.node.v1.ShardService.FindPosition:input_type -> tessaly.node.v1.FindPositionRequest
+	29, // 55: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	31, // 56: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 57: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	7,  // 58: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	12, // 59: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	15, // 60: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	17, // 61: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	19, // 62: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	22, // 63: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	24, // 64: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	28, // 65: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	26, // 66: tessaly.node.v1.ShardService.FindPosition:output_type -> tessaly.node.v1.FindPositionResponse
+	38, // 67: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	32, // 68: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	57, // [57:69] is the sub-list for method output_type
+	45, // [45:57] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3647,7 +3775,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	ShardService_ReportDebts_FullMethodName          = "/tessaly.node.v1.ShardService/ReportDebts"
 	ShardService_ReportIndexUsage_FullMethodName     = "/tessaly.node.v1.ShardService/ReportIndexUsage"
 	ShardService_ReadValiditySnapshot_FullMethodName = "/tessaly.node.v1.ShardService/ReadValiditySnapshot"
+	ShardService_FindPosition_FullMethodName         = "/tessaly.node.v1.ShardService/FindPosition"
 	ShardService_Follow_FullMethodName               = "/tessaly.node.v1.ShardService/Follow"
 	ShardService_ProbeLogs_FullMethodName            = "/tessaly.node.v1.ShardService/ProbeLogs"
 )
@@ -64,6 +65,8 @@ type ShardServiceClient interface {
 	ReportIndexUsage(ctx context.Context, in *ReportIndexUsageRequest, opts ...grpc.CallOption) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
+	// FindPosition reports whether any replica's log continues a committed position, which is then as good as a snapshot's.
+	FindPosition(ctx context.Context, in *FindPositionRequest, opts ...grpc.CallOption) (*FindPositionResponse, error)
 	// Follow carries the validity stream, releases and grants of every shard that the store leads.
 	Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FollowRequest, FollowResponse], error)
 	// ProbeLogs answers each request, in order, for the shards of which the store has a replica. It uses no shared link, so it
@@ -181,6 +184,16 @@ func (c *shardServiceClient) ReadValiditySnapshot(ctx context.Context, in *Snaps
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_ReadValiditySnapshotClient = grpc.ServerStreamingClient[SnapshotChunk]
 
+func (c *shardServiceClient) FindPosition(ctx context.Context, in *FindPositionRequest, opts ...grpc.CallOption) (*FindPositionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindPositionResponse)
+	err := c.cc.Invoke(ctx, ShardService_FindPosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *shardServiceClient) Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FollowRequest, FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[2], ShardService_Follow_FullMethodName, cOpts...)
@@ -239,6 +252,8 @@ type ShardServiceServer interface {
 	ReportIndexUsage(context.Context, *ReportIndexUsageRequest) (*ReportIndexUsageResponse, error)
 	// ReadValiditySnapshot streams the validity rows of any replica at one position, in key order.
 	ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
+	// FindPosition reports whether any replica's log continues a committed position, which is then as good as a snapshot's.
+	FindPosition(context.Context, *FindPositionRequest) (*FindPositionResponse, error)
 	// Follow carries the validity stream, releases and grants of every shard that the store leads.
 	Follow(grpc.BidiStreamingServer[FollowRequest, FollowResponse]) error
 	// ProbeLogs answers each request, in order, for the shards of which the store has a replica. It uses no shared link, so it
@@ -280,6 +295,9 @@ func (UnimplementedShardServiceServer) ReportIndexUsage(context.Context, *Report
 }
 func (UnimplementedShardServiceServer) ReadValiditySnapshot(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadValiditySnapshot not implemented")
+}
+func (UnimplementedShardServiceServer) FindPosition(context.Context, *FindPositionRequest) (*FindPositionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindPosition not implemented")
 }
 func (UnimplementedShardServiceServer) Follow(grpc.BidiStreamingServer[FollowRequest, FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -452,6 +470,24 @@ func _ShardService_ReadValiditySnapshot_Handler(srv interface{}, stream grpc.Ser
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_ReadValiditySnapshotServer = grpc.ServerStreamingServer[SnapshotChunk]
 
+func _ShardService_FindPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindPositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).FindPosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_FindPosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).FindPosition(ctx, req.(*FindPositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ShardServiceServer).Follow(&grpc.GenericServerStream[FollowRequest, FollowResponse]{ServerStream: stream})
 }
@@ -500,6 +536,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportIndexUsage",
 			Handler:    _ShardService_ReportIndexUsage_Handler,
+		},
+		{
+			MethodName: "FindPosition",
+			Handler:    _ShardService_FindPosition_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
