@@ -29,10 +29,12 @@ func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []s
 	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	identified, err := c.identifyCaller(authorization, bootID)
+	if err == nil {
+		err = identified.gateway.admitSingleCheck(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	identified.gateway.paceSingleCheck(ctx, workPerHTTPRequest)
 	return identified.startCheck(tokenString, sendTime, requirement, storage).wait(ctx)
 }
 

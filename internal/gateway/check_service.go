@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -53,7 +52,9 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 		return nil, origin.err
 	}
 	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	s.gateway.paceSingleCheck(ctx, workPerMessage)
+	if err := s.gateway.admitSingleCheck(ctx); err != nil {
+		return nil, err
+	}
 	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
 	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
 		started.respondLater((*callResponder)(call))
@@ -117,11 +118,8 @@ type checkStream struct {
 	call    *grpcserver.Call
 	end     context.CancelCauseFunc
 	charge  *connlimit.Charge
-	// request, backlog and refusalWork belong to receiveBatch, which reuses the lists.
+	// request belongs to receiveBatch, which reuses the lists.
 	request tessalyv1.CheckStreamRequest
-	backlog checkBacklog
-	// refusalWork has not been paced yet.
-	refusalWork time.Duration
 
 	sendMutex sync.Mutex
 	isClosed  bool
@@ -205,7 +203,7 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	isAdmitted := s.paceBatch(ctx, len(request.GetTokens()))
+	isAdmitted := s.gateway.admitChecks(s.stream.Context(), len(request.GetTokens()))
 	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
 	err = s.serveBatch(ctx, request, isAdmitted)
 	*request = tessalyv1.CheckStreamRequest{
@@ -357,7 +355,7 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 			slotCount, needsCharge = slotCount-1, false
 			reference := charged
 			reference.addReferences(1)
-			buffers.check.submitFromBatch(len(tokens), func(finished *check) {
+			buffers.check.submit(func(finished *check) {
 				defer reference.addReferences(-1)
 				requirement.Apply(finished.response)
 				s.addDelayedResult(checkID, finished.response)

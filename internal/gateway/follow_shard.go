@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/admission/budget"
-	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -39,10 +38,6 @@ type shard struct {
 
 	// callerMutex is taken before mutex. See updateHolderForCaller.
 	callerMutex sync.Mutex
-	// batchMutex is taken before callerMutex. See check.submitFromBatch.
-	batchMutex sync.Mutex
-	// callerQueue counts the waiters of both.
-	callerQueue *overload.LockQueue
 
 	mutex sync.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
@@ -174,7 +169,7 @@ func (s *shard) replaceProbe(current *holder) {
 // updateHolderForCaller is updateHolder for a caller's request. Those queue at a lock of their own, so a message from a store
 // competes with one at a time. Behind all, a stream would become slower with each check that waits for it.
 func (s *shard) updateHolderForCaller(update func()) bool {
-	s.callerQueue.Lock(&s.callerMutex)
+	s.callerMutex.Lock()
 	defer s.callerMutex.Unlock()
 	return s.updateHolder(update)
 }

@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/freshness"
-	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // countLockWaiters returns the number of goroutines that wait for a lock with frame on their stacks.
@@ -40,23 +38,4 @@ func TestOnlyOneCallerQueuesForTheShardsLock(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	require.Equal(t, 1, countLockWaiters("(*shard).updateHolder("))
-}
-
-// A single check would queue behind every stream's batch.
-func TestOnlyOneBatchQueuesForTheCallersLock(t *testing.T) {
-	const batchCount = 100
-	g, target := new(Gateway), newShard(0, new(prober))
-	g.metrics = &metrics{waitingChecks: prometheus.NewCounter(prometheus.CounterOpts{})}
-	var batches sync.WaitGroup
-	defer batches.Wait()
-	target.callerMutex.Lock()
-	defer target.callerMutex.Unlock()
-	for range batchCount {
-		waiting := &check{gateway: g, shard: target, access: new(registry.Access)}
-		batches.Go(func() { waiting.submitFromBatch(minChecksPerMessage, func(*check) {}) })
-	}
-	for countLockWaiters("(*check).submitFromBatch(") < batchCount {
-		time.Sleep(time.Millisecond)
-	}
-	require.Equal(t, 1, countLockWaiters("(*shard).submit("))
 }

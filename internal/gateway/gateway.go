@@ -91,10 +91,11 @@ type Gateway struct {
 	digestScanSlot chan struct{}
 }
 
-// admission bounds writes and reads, and paces checks.
+// admission bounds writes, reads and checks.
 type admission struct {
 	*admit.Controller
-	checks *overload.Pacer
+	pacer   *overload.Pacer
+	shedder overload.Shedder
 }
 
 // New returns a gateway that refuses every request until Run has loaded the index.
@@ -103,7 +104,7 @@ func New(options Options) *Gateway {
 		router:         router{options: options, stopped: make(chan struct{})},
 		health:         newHealthPublisher(),
 		checkLatency:   newLatencyHistogram(options),
-		admission:      admission{Controller: admit.NewController(), checks: overload.NewPacer()},
+		admission:      admission{Controller: admit.NewController(), pacer: overload.NewPacer()},
 		digestScanSlot: make(chan struct{}, 1),
 	}
 	gateway.shards.Store(new([]*shard))
@@ -144,7 +145,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	shards := make([]*shard, current.GetShardCount())
 	for number := range shards {
 		shards[number] = newShard(uint32(number), &g.prober)
-		shards[number].callerQueue = &g.admission.checks.Locks
 		if local := g.options.LocalStore; local != nil {
 			shards[number].witness = shardWitness{local, uint32(number)}
 		}
@@ -156,8 +156,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	sessionContext, cancelSessions := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelSessions()
 	var loaders, sessions sync.WaitGroup
-	loaders.Go(func() { g.admission.CPU.Run(ctx, g.admission.checks.ObserveDelay) })
-	loaders.Go(func() { g.admission.checks.Run(ctx) })
+	loaders.Go(func() { g.admission.CPU.Run(ctx, g.admission.pacer.ObserveDelay) })
+	loaders.Go(func() { g.admission.pacer.Run(ctx) })
 	loaders.Go(func() { g.prober.run(ctx) })
 	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })

@@ -19,6 +19,7 @@ type metrics struct {
 	waitingChecks   prometheus.Counter
 	snapshotLoads   prometheus.Counter
 	refusedRequests *prometheus.CounterVec
+	refusedChecks   prometheus.Counter
 	denials         *denialCounter
 	// recentCheckCount stops growing at minRecentCheckCount, so that busy cores only read it.
 	recentCheckCount atomic.Int64
@@ -59,6 +60,7 @@ func newMetrics(gateway *Gateway) *metrics {
 			logger: gateway.options.Logger, readMonotonic: gateway.options.Clock.Monotonic, series: make(map[string]*denialSeries),
 		},
 	}
+	created.refusedChecks = created.refusedRequests.WithLabelValues(checksClass)
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_VALID] = checks.WithLabelValues("valid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_INVALID] = checks.WithLabelValues("invalid")
 	created.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE] = checks.WithLabelValues("unavailable")

@@ -2,7 +2,8 @@
 //
 // Go runs goroutines in arrival order, so thousands of runnable requests delay lease renewals and Raft
 // heartbeats until the cluster stops working. A Limiter parks the excess before it uses CPU, and refuses
-// what would wait long. A Pacer does the same for checks, and refuses none. journal/overload.md has the measurements.
+// what would wait long. A Pacer does the same for checks that have a goroutine. The others wait in the poller's queue, of
+// which a Shedder refuses the excess. journal/overload.md has the measurements.
 package overload
 
 import (

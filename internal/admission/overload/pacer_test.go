@@ -5,11 +5,15 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessaly/registry/internal/core/freshness"
 )
 
 // startPacer returns a pacer whose next round starts with each value sent to polls.
@@ -25,39 +29,37 @@ func startPacer(ctx context.Context) (pacer *Pacer, polls chan struct{}) {
 	return pacer, polls
 }
 
-func startCheck(pacer *Pacer, work time.Duration) <-chan struct{} {
-	admitted := make(chan struct{}, 1)
-	go func() {
-		pacer.Wait(Flow{}, work)
-		admitted <- struct{}{}
-	}()
+// startRequests returns the results of the requests that have finished their wait.
+func startRequests(pacer *Pacer, principal string, count int) <-chan bool {
+	results := make(chan bool, count)
+	for range count {
+		go func() { results <- pacer.Wait(principal) }()
+	}
 	synctest.Wait()
-	return admitted
+	return results
 }
 
-func TestPacerAdmitsOneRoundOfChecksPerPollInArrivalOrder(t *testing.T) {
+func getRoundSize() int { return requestsPerRound * runtime.GOMAXPROCS(0) }
+
+func TestPacerAdmitsOneRoundPerPollInArrivalOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		pacer, polls := startPacer(ctx)
-		round := roundWork * time.Duration(runtime.GOMAXPROCS(0))
-		var checks []<-chan struct{}
-		for _, work := range []time.Duration{round / 2, round / 2, 2 * round, round / 2} {
-			checks = append(checks, startCheck(pacer, work))
-		}
-		for _, expectedCount := range []int{2, 3, 4} {
-			polls <- struct{}{}
-			synctest.Wait()
-			for index, admitted := range checks {
-				require.Equal(t, index < expectedCount, len(admitted) == 1, "index=%d expected_count=%d", index, expectedCount)
-			}
-		}
-		require.Len(t, startCheck(pacer, round/2), 1, "the round has work left")
+		first, second := startRequests(pacer, "", getRoundSize()), startRequests(pacer, "", getRoundSize()-1)
+		polls <- struct{}{}
+		synctest.Wait()
+		require.Len(t, first, getRoundSize())
+		require.Empty(t, second)
+		polls <- struct{}{}
+		synctest.Wait()
+		require.Len(t, second, getRoundSize()-1)
+		require.Len(t, startRequests(pacer, "", 1), 1, "the round has room for one more")
 
-		waiting := startCheck(pacer, 1)
+		waiting := startRequests(pacer, "", 1)
 		require.Empty(t, waiting)
 		cancel()
-		<-waiting
-		require.Len(t, startCheck(pacer, round), 1)
+		require.True(t, <-waiting)
+		require.Len(t, startRequests(pacer, "", 1), 1)
 	})
 }
 
@@ -68,9 +70,11 @@ func TestPacingLastsWhileGoroutinesWaitOrChecksKeepTheCPUsBusy(t *testing.T) {
 		require.False(t, pacer.IsPacing())
 		pacer.ObserveDelay(pacedSchedulingDelay)
 		require.True(t, pacer.IsPacing())
-		admitted := startCheck(pacer, minPacedWork*time.Duration(runtime.GOMAXPROCS(0)))
-		polls <- struct{}{}
-		<-admitted
+		startRequests(pacer, "", minPacedRequests*runtime.GOMAXPROCS(0))
+		for range minPacedRequests / requestsPerRound {
+			polls <- struct{}{}
+		}
+		synctest.Wait()
 		pacer.ObserveDelay(0)
 		require.True(t, pacer.IsPacing())
 		pacer.ObserveDelay(0)
@@ -89,69 +93,49 @@ func TestPacerAdmitsEveryCheckOfAFlood(t *testing.T) {
 		pacer.ObserveDelay(pacedSchedulingDelay)
 		return pacer.IsPacing()
 	}, time.Minute, time.Millisecond)
-	for range 100 {
+	for index := range 100 {
 		callers.Go(func() {
 			for range 20 {
-				pacer.Wait(Flow{}, roundWork/10)
+				assert.True(t, pacer.Wait(strconv.Itoa(index%10)))
 			}
 		})
 	}
 	callers.Wait()
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	require.Equal(t, 200*roundWork, pacer.sampledWork)
-}
-
-func TestPacingStartsWhenChecksQueueForALock(t *testing.T) {
-	pacer := NewPacer()
-	pacer.setRunning(true)
-	var mutex sync.Mutex
-	var callers sync.WaitGroup
-	mutex.Lock()
-	for range pacedLockWaiterCount {
-		callers.Go(func() {
-			pacer.Locks.Lock(&mutex)
-			mutex.Unlock()
-		})
-	}
-	require.Eventually(t, func() bool {
-		pacer.ObserveDelay(0)
-		return pacer.IsPacing()
-	}, time.Minute, time.Millisecond)
-	mutex.Unlock()
-	callers.Wait()
-	pacer.ObserveDelay(0)
-	require.False(t, pacer.IsPacing())
-}
-
-func TestPacerServesMoreFlowsThanFitARoundAndForgetsThem(t *testing.T) {
-	pacer := NewPacer()
-	pacer.setRunning(true)
-	var checks []<-chan struct{}
-	for index := range 100 * runtime.GOMAXPROCS(0) {
-		checks = append(checks, pacer.admitOrEnqueue(Flow{Principal: strconv.Itoa(index / 2)}, roundWork))
-	}
-	for hasWaiters := true; hasWaiters; {
-		hasWaiters = pacer.startRound()
-	}
-	for _, admitted := range checks {
-		<-admitted
-	}
-	pacer.startRound()
 	require.Empty(t, pacer.queues)
 }
 
-func TestWaitReturnsOnlyTheTimeInWhichTheProcessRan(t *testing.T) {
+// One principal offers three times what the rounds admit, for longer than a check's timeout.
+func TestExcessOfSingleChecksLeavesThePacerBeforeItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, runningTimes := NewPacer(), make(chan time.Duration)
-		pacer.setRunning(true)
-		pacer.ObserveDelay(0)
-		go func() { runningTimes <- pacer.Wait(Flow{}, roundWork) }()
-		time.Sleep(time.Second)
-		for range 3 {
+		pacer, polls := startPacer(t.Context())
+		var requests sync.WaitGroup
+		var admittedCount atomic.Int32
+		const roundCount = int(2 * freshness.QueryTimeout / sampleInterval)
+		for round := range 2 * roundCount {
+			for index := 0; index < 3*getRoundSize() && round < roundCount; index++ {
+				requests.Go(func() {
+					startTime := time.Now()
+					if pacer.Wait("flood") {
+						admittedCount.Add(1)
+						assert.LessOrEqual(t, time.Since(startTime), freshness.QueryTimeout/2)
+					} else {
+						assert.Zero(t, time.Since(startTime))
+					}
+				})
+			}
+			other := startRequests(pacer, "other", 1)
+			time.Sleep(sampleInterval)
 			pacer.ObserveDelay(0)
+			select {
+			case polls <- struct{}{}:
+			default:
+			}
+			require.True(t, <-other)
+			synctest.Wait()
 		}
-		pacer.startRound()
-		require.Equal(t, 3*sampleInterval, <-runningTimes)
+		requests.Wait()
+		require.GreaterOrEqual(t, int(admittedCount.Load()), roundCount*(getRoundSize()-1))
 	})
 }

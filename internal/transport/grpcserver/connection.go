@@ -35,7 +35,6 @@ const (
 var (
 	keepalivePing = [8]byte{1}
 	drainPing     = [8]byte{2}
-	markPing      = [8]byte{3}
 )
 
 type connectionState int
@@ -68,6 +67,8 @@ type connection struct {
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
 	inlineRunCount      uint64
+	// inputTime is for the last input from the socket.
+	inputTime time.Duration
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -75,8 +76,7 @@ type connection struct {
 	// streams holds each call until its handler has returned.
 	streams      map[uint32]*stream
 	lastStreamID uint32
-	// awaitsMarkPing is true until the client has answered markPing.
-	awaitsMarkPing bool
+	turn         turnCounter
 	// sendWindow is the connection's window, and streamSendWindow that of a new stream.
 	sendWindow, streamSendWindow int64
 	output                       output
@@ -108,7 +108,9 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 		return s.handshake.Read(s.Connection, buffer)
 	}
 	s.owner.prepareToBlock()
-	size, err = s.Connection.Read(buffer)
+	if size, err = s.Connection.Read(buffer); size > 0 {
+		s.owner.inputTime = s.GetInputTime()
+	}
 	s.owner.silentPeriods.Store(0)
 	return size, err
 }

@@ -152,7 +152,9 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 		return nil, nil
 	}
 	call.receiveWindow -= int(frame.Length)
+	hasOlderMessage := call.hasMessage()
 	call.received.add(frame.Data())
+	call.times.addData(c.inputTime, len(call.received.unread), hasOlderMessage)
 	call.enforceUnreadLimit()
 	call.updateInputCharge()
 	call.isRequestEnded = frame.StreamEnded()
@@ -236,8 +238,6 @@ func (c *connection) handlePing(frame *http2.PingFrame) {
 	defer c.mutex.Unlock()
 	if !frame.IsAck() {
 		c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
-	} else if frame.Data == markPing && c.awaitsMarkPing {
-		c.locateInputMarks()
 	} else if frame.Data == drainPing && c.state == stateDrainAnnounced {
 		c.state = stateDraining
 		c.output.addGoAway(c.lastStreamID, http2.ErrCodeNo)

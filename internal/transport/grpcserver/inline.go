@@ -49,12 +49,6 @@ func ReleaseReader(ctx context.Context) {
 	}
 }
 
-// IsOnRunner reports whether other connections may be waiting for the code of the call whose context is ctx.
-func IsOnRunner(ctx context.Context) bool {
-	call, found := ctx.Value(streamKey{}).(*stream)
-	return found && call.isInline() && call.connection.socket.HasRunner()
-}
-
 // releaseReader may be called by any goroutine that does not hold the mutex.
 func (s *stream) releaseReader() {
 	if c := s.connection; s.inlineRun.Swap(0) != 0 {

@@ -46,10 +46,23 @@ func encodeHeader(httpStatus int) []byte {
 	return appendString(append(block, maxPrefix, contentTypeIndex-maxPrefix), contentType)
 }
 
+// encodedError is an error with the result of encodeStatus.
+type encodedError struct {
+	error
+	statusBlock []byte
+}
+
+func (e *encodedError) Unwrap() error { return e.error }
+
+// PrepareError returns err in a form that a Server sends without encoding it each time.
+func PrepareError(err error) error { return &encodedError{err, slices.Clip(encodeStatus(err))} }
+
 // encodeStatus returns the trailer fields for a handler's result.
 func encodeStatus(result error) []byte {
 	if result == nil {
 		return okStatusBlock
+	} else if encoded, isEncoded := result.(*encodedError); isEncoded { //nolint:errorlint // A wrapper has another message.
+		return encoded.statusBlock
 	}
 	failure, isStatus := status.FromError(result)
 	if !isStatus {

@@ -84,12 +84,12 @@ func (c *Connection) SetPoller(poller *Poller, resume func()) { c.poller, c.resu
 func (c *Connection) SetUrgent() { c.isUrgent = true }
 
 // GetInputTime returns the result of ReadClock since which the input of the last read has waited for its turn, or an earlier
-// one. It returns zero if the connection is attached.
+// one. It returns the present time if the connection is attached.
 func (c *Connection) GetInputTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached != nil {
-		return 0
+		return ReadClock()
 	}
 	return c.age.readyTime
 }
@@ -184,13 +184,6 @@ func (c *Connection) claimReader(claimant *runner, next turn, hasEnded bool) boo
 	c.isPaused, c.runner = false, claimant
 	claimant.current.Store(c)
 	return true
-}
-
-// HasRunner reports whether ReleaseRunner would have an effect.
-func (c *Connection) HasRunner() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.runner != nil && c.runner.current.Load() == c
 }
 
 // ReleaseRunner passes the other connections to a new goroutine if they are waiting for this one's resume.

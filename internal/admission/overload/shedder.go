@@ -1,0 +1,94 @@
+package overload
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An overload begins once checks have been older than standingAge for a whole interval, which no pause or burst causes.
+	standingAge = 250 * time.Millisecond
+	interval    = 100 * time.Millisecond
+	// During an overload, checks older than targetAge are refused. It ends after recoveryTime without one.
+	targetAge    = 25 * time.Millisecond
+	recoveryTime = 500 * time.Millisecond
+	// checksPerTurn of each connection are always served. Reading and answering them costs more than the checks do, so
+	// refusing them would lower the goodput and not shorten the queue.
+	checksPerTurn = 8
+	// A principal is always served 1/guaranteedShareDivisor of an equal share, however long the others make the queue.
+	guaranteedShareDivisor = 2
+)
+
+// Message is a request, or a stream's message, that has left the queue.
+type Message struct {
+	// Age is the time for which it has waited.
+	Age        time.Duration
+	CheckCount int
+	// TurnCheckCount adds the earlier checks that the connection's present turn has read.
+	TurnCheckCount int
+}
+
+// Shedder selects the checks that an overloaded gateway refuses, so that the others are answered in time. The zero value is
+// ready. It is safe for concurrent use.
+type Shedder struct {
+	isOverloaded atomic.Bool
+
+	mutex sync.Mutex
+	// Checks above the present limit on their age have been seen from firstLateTime to lastLateTime, at most an interval apart.
+	firstLateTime, lastLateTime time.Duration
+	// servedCounts has each principal's checks since intervalTime.
+	servedCounts map[string]int
+	intervalTime time.Duration
+	// guaranteedCount follows from the previous interval.
+	guaranteedCount int
+}
+
+// Admit reports whether to serve a message at the monotonic time now. getPrincipal is called only during an overload.
+func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() string) bool {
+	if !s.isOverloaded.Load() && message.Age < standingAge {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.observeAge(now, message.Age) {
+		return true
+	}
+	if now-s.intervalTime >= interval {
+		s.startInterval(now)
+	}
+	principal := getPrincipal()
+	servedCount := s.servedCounts[principal] + message.CheckCount
+	if message.Age >= targetAge && message.TurnCheckCount > checksPerTurn && servedCount > s.guaranteedCount {
+		return false
+	}
+	s.servedCounts[principal] = servedCount
+	return true
+}
+
+// observeAge requires the mutex.
+func (s *Shedder) observeAge(now, age time.Duration) (isOverloaded bool) {
+	isOverloaded = s.isOverloaded.Load() && now-s.lastLateTime < recoveryTime
+	if age >= standingAge || isOverloaded && age >= targetAge {
+		if now-s.lastLateTime > interval {
+			s.firstLateTime = now
+		}
+		s.lastLateTime = max(s.lastLateTime, now)
+		isOverloaded = isOverloaded || now-s.firstLateTime >= interval
+	}
+	if isOverloaded != s.isOverloaded.Load() {
+		s.isOverloaded.Store(isOverloaded)
+		s.servedCounts, s.intervalTime = nil, now-interval
+	}
+	return isOverloaded
+}
+
+// startInterval requires the mutex.
+func (s *Shedder) startInterval(now time.Duration) {
+	total := 0
+	for _, count := range s.servedCounts {
+		total += count
+	}
+	s.guaranteedCount = total / max(len(s.servedCounts), 1) / guaranteedShareDivisor
+	s.servedCounts, s.intervalTime = make(map[string]int, len(s.servedCounts)), now
+}

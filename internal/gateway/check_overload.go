@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/overload"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
+)
+
+// checksClass labels the refused checks in the metrics.
+const checksClass = "checks"
+
+var errCheckOverload = grpcserver.PrepareError(apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the gateway has more checks than it can serve"))
+
+// admitChecks precedes the checks of one request or of a stream's message, whose context is ctx. It waits only if that is not
+// a gRPC handler's, and returns false if the checks must be refused.
+func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (isAdmitted bool) {
+	g.metrics.checkRate.countMessage(checkCount)
+	getPrincipal := func() string { return connlimit.FromContext(ctx).GetPrincipal() }
+	if age, turnCheckCount, isCall := grpcserver.CountMessage(ctx, checkCount); isCall {
+		message := overload.Message{Age: age, CheckCount: checkCount, TurnCheckCount: turnCheckCount}
+		isAdmitted = g.admission.shedder.Admit(g.options.Clock.Monotonic(), message, getPrincipal)
+	} else {
+		isAdmitted = !g.admission.pacer.IsPacing() || g.admission.pacer.Wait(getPrincipal())
+	}
+	if !isAdmitted {
+		g.metrics.refusedChecks.Add(float64(checkCount))
+	}
+	return isAdmitted
+}
+
+// admitSingleCheck is admitChecks for a request with one check.
+func (g *Gateway) admitSingleCheck(ctx context.Context) error {
+	if g.admitChecks(ctx, 1) {
+		return nil
+	}
+	g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()
+	return errCheckOverload
+}

@@ -1,0 +1,59 @@
+package grpcserver
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tessaly/registry/internal/transport/poller"
+)
+
+func TestMessageTimeIsNeverLaterThanItsArrivalAndIsExactWithoutABacklog(t *testing.T) {
+	const messageBytes = 10
+	rapid.Check(t, func(t *rapid.T) {
+		var times messageTimes
+		var arrivalTimes []time.Duration
+		unreadBytes, emptyTime := 0, time.Duration(0)
+		for now := time.Duration(1); now < 100; now++ {
+			if len(arrivalTimes) == 0 || rapid.Bool().Draw(t, "adds") {
+				hasOlderMessage := len(arrivalTimes) > 0
+				if !hasOlderMessage {
+					emptyTime = now
+				}
+				unreadBytes += rapid.IntRange(1, 2*messageBytes).Draw(t, "frame_bytes")
+				times.addData(now, unreadBytes, hasOlderMessage)
+				for len(arrivalTimes) < unreadBytes/messageBytes {
+					arrivalTimes = append(arrivalTimes, now)
+				}
+				continue
+			}
+			unreadBytes -= messageBytes
+			times.takeMessage(messageBytes, unreadBytes)
+			require.LessOrEqual(t, times.lastTaken, arrivalTimes[0])
+			require.GreaterOrEqual(t, times.lastTaken, emptyTime)
+			arrivalTimes = arrivalTimes[1:]
+		}
+	})
+}
+
+func TestAgeOfARequestStartsAfterItWasSent(t *testing.T) {
+	ages := make(chan time.Duration, 1)
+	client, _ := startServer(t, func(ctx context.Context) error {
+		age, turnItemCount, isCall := CountMessage(ctx, 3)
+		if ages <- age; !isCall || turnItemCount == 0 || turnItemCount%3 != 0 {
+			return errors.New("the message was not counted")
+		}
+		return nil
+	}).dial(t)
+	// A request can share a turn with its predecessor.
+	require.Eventually(t, func() bool {
+		startTime := poller.ReadClock()
+		err := callEcho(t.Context(), client, nil)
+		age := <-ages
+		return err == nil && age > 0 && age < poller.ReadClock()-startTime
+	}, testTimeout, pollInterval)
+}
