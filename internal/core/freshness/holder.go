@@ -134,6 +134,7 @@ func (h *Holder[Change]) Receive(update Update[Change]) bool {
 	h.released = max(h.released, update.Released.Sequence)
 	h.changes.release(h.released)
 	h.extendLog(update.Changes, update.Through)
+	h.probes.changeCount += update.Through - update.After + uint64(len(update.Changes))
 	h.received = max(h.received, update.Through)
 	if update.Released.Sequence > h.base.Sequence {
 		h.base = update.Released
@@ -172,7 +173,7 @@ func appendOutstanding(outstanding []sentRequest, request sentRequest) []sentReq
 }
 
 // Tick refuses the queries that have timed out or are cut off, and makes the requests due that time alone requires:
-// a renewal, a grant for queries that still wait, and a probe with the present base.
+// a renewal, and a grant for queries that still wait.
 func (h *Holder[Change]) Tick(now Instant) {
 	for kind := range waiterKindCount {
 		if h.isUnreachable(now, kind) {
@@ -190,7 +191,6 @@ func (h *Holder[Change]) Tick(now Instant) {
 		// The cut-off timeout starts even if the request cannot be sent.
 		g.unansweredSince = min(g.unansweredSince, now.Monotonic)
 	}
-	h.probes.isDue = h.probes.isDue || h.probes.base != h.base
 }
 
 // IsCutOff reports whether the holder has been without a leader for longer than an election takes.

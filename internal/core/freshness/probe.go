@@ -10,6 +10,10 @@ import (
 // majority of the voters has answered a later round, the query is current unless a change that they report, or that is
 // pending here, could alter it. That needs no leader and no synchronized clock.
 
+// maxChangesPerProbe keeps a probe's base well inside the voters' tails, and bounds what they report after an election. Replacing
+// probes by time instead would cost more with each shard.
+const maxChangesPerProbe = 128
+
 // maxReports is the width of a reportSet, and several times the replicas of a shard.
 const maxReports = 64
 
@@ -27,6 +31,9 @@ type probeState[Change any] struct {
 	isDue bool
 	// base is that of the last probe.
 	base Position
+	// Since then, changeCount entries and changes have arrived, and a voter may have refused.
+	changeCount uint64
+	hasRefusal  bool
 	// firstNumber is the lowest number that a probe of this subscription can have.
 	firstNumber uint64
 	// reports has the last reply of each store, unless that was a refusal.
@@ -53,8 +60,11 @@ type proof struct {
 	floor, through uint64
 }
 
-// NeedsProbe reports whether the next round should carry a new probe.
-func (h *Holder[Change]) NeedsProbe() bool { return !h.isClosed && h.probes.isDue }
+// NeedsProbe reports whether the next round should carry a new probe. A voter may have refused because it has discarded the old base.
+func (h *Holder[Change]) NeedsProbe() bool {
+	p := &h.probes
+	return !h.isClosed && (p.isDue || p.base != h.base && (p.hasRefusal || p.changeCount >= maxChangesPerProbe))
+}
 
 // AwaitsRound reports whether a query waits that ObserveRound may answer.
 func (h *Holder[Change]) AwaitsRound() bool { return len(h.waiters[awaitsAnyProof].groups) > 0 }
@@ -68,7 +78,7 @@ func (h *Holder[Change]) NeedsRound(now Instant) bool {
 // CreateProbe returns a probe for all voters, which replaces the last one.
 func (h *Holder[Change]) CreateProbe() Probe {
 	h.lastProbeNumber++
-	h.probes.isDue, h.probes.base = false, h.base
+	h.probes.isDue, h.probes.base, h.probes.changeCount, h.probes.hasRefusal = false, h.base, 0, false
 	return Probe{Holder: h.id, Number: h.lastProbeNumber, Base: h.base, Term: h.term, Received: h.known}
 }
 
@@ -83,8 +93,7 @@ func (h *Holder[Change]) ReceiveProbeReply(link *Link, reply ProbeReply[Change])
 	isCounted := !reply.IsRefused && reply.Holder == h.id && reply.Number >= h.probes.firstNumber
 	if !isCounted {
 		h.probes.removeReport(link)
-		// The voter may have discarded the probe's base.
-		h.probes.isDue = h.probes.isDue || h.probes.base != h.base
+		h.probes.hasRefusal = true
 		return
 	}
 	received := report[Change]{ProbeReply: reply, link: link}

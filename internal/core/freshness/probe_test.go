@@ -123,6 +123,24 @@ func TestEmptyResponsesRepeatTheLastReplies(t *testing.T) {
 	require.False(t, isProven(19), "a new link repeats nothing of the previous one")
 }
 
+func TestProbeIsReplacedAfterManyChangesOrARefusal(t *testing.T) {
+	holder := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil)
+	voters := newScriptedVoters(holder)
+	releaseThrough := func(sequence uint64) {
+		holder.Receive(freshness.Update[change]{After: holder.Received(), Through: sequence, Released: freshness.Position{Sequence: sequence}})
+	}
+	releaseThrough(1)
+	require.False(t, holder.NeedsProbe())
+	releaseThrough(1000)
+	require.True(t, holder.NeedsProbe())
+
+	voters.probe = holder.CreateProbe()
+	voters.answerRound(buildRefusal(1))
+	require.False(t, holder.NeedsProbe(), "the same base would be refused again")
+	releaseThrough(1001)
+	require.True(t, holder.NeedsProbe(), "the voter does not repeat its refusal")
+}
+
 func TestIncompleteResponseDoesNotCount(t *testing.T) {
 	link := new(freshness.LinkSet).Open(1)
 	require.False(t, link.ReceiveResponse(nil, func() bool { return true }), "no round is in progress")
