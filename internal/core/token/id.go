@@ -46,11 +46,12 @@ func (id ID) Slot() Slot { return Slot(binary.BigEndian.Uint16(id[slotOffset:]))
 
 // String returns the text form, which is not secret.
 func (id ID) String() string {
-	text := id.encodeText()
+	text := id.EncodeText()
 	return string(text[:])
 }
 
-func (id ID) encodeText() (text [idLength]byte) {
+// EncodeText is String without an allocation.
+func (id ID) EncodeText() (text [idLength]byte) {
 	encoding.Encode(text[copy(text[:], IDPrefix):], id[:])
 	return text
 }
@@ -69,7 +70,7 @@ func ParseID(text string) (ID, error) {
 	}
 	var id ID
 	_, err := encoding.Decode(id[:], []byte(text[len(IDPrefix):]))
-	if canonical := id.encodeText(); err != nil || string(canonical[:]) != text {
+	if canonical := id.EncodeText(); err != nil || string(canonical[:]) != text {
 		return ID{}, fmt.Errorf("%w: not canonical base32 (a-z, 2-7)", ErrMalformedID)
 	}
 	return id, nil

@@ -1,6 +1,10 @@
 package index
 
-import "github.com/tessaly/registry/internal/core/registry"
+import (
+	"unsafe"
+
+	"github.com/tessaly/registry/internal/core/registry"
+)
 
 const (
 	// The sizes of the chunks that Detach allocates: 4 KiB each, which serve dozens of typical look-ups.
@@ -28,6 +32,12 @@ func (s *Storage) Detach() {
 	if s.texts = s.texts[len(s.texts):]; cap(s.texts) < minDetachedTexts {
 		s.texts = make([]string, 0, textChunkLength)
 	}
+}
+
+// CopyText returns a copy of text, which is valid as long as the results of a look-up.
+func (s *Storage) CopyText(text []byte) string {
+	copied := takeElements(&s.names, len(text))
+	return unsafe.String(unsafe.SliceData(copied), copy(copied, text))
 }
 
 // takeElements returns the next count elements of chunk, which it replaces with a larger one if they do not fit.
