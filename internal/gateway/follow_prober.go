@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 const (
@@ -35,7 +36,11 @@ type prober struct {
 	leaseEndTime atomic.Int64
 }
 
-func (p *prober) run(ctx context.Context) { p.barrier.Run(ctx, p) }
+func (p *prober) run(ctx context.Context) {
+	// The public server has the same poller, and fails to start without it.
+	eventLoop, _ := poller.GetShared()
+	p.barrier.Run(ctx, p, eventLoop)
+}
 
 // ReadTime implements barrier.Sender.
 func (p *prober) ReadTime() time.Duration { return p.gateway.options.Clock.Monotonic() }

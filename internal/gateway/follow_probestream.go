@@ -133,15 +133,9 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 	}
 	p.openCall(call)
 	defer p.call.Store(nil)
-	for {
-		response, err := stream.Recv()
-		if err == nil {
-			err = p.handleResponse(call, response)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	return transport.ReceiveOnPoller(stream.Context(), stream.Recv, func(response *nodepb.LogProbeResponse) error {
+		return p.handleResponse(call, response)
+	})
 }
 
 func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeResponse) (err error) {

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessaly/registry/internal/base/nonblocking"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // Sender sends the rounds of a Barrier. All times in this package are readings of ReadTime.
@@ -52,7 +52,7 @@ type Barrier struct {
 	mutex sync.Mutex
 	// sender and timer are nil outside Run.
 	sender Sender
-	timer  nonblocking.Timer
+	timer  *poller.Timer
 	parked []parkedWaiter
 	// A round is due while requestedTime is not before lastSendTime.
 	requestedTime, lastSendTime, nextSendTime time.Duration
@@ -62,13 +62,10 @@ type Barrier struct {
 	tickTime time.Duration
 }
 
-// Run serves until ctx ends, and then resumes every waiter.
-func (b *Barrier) Run(ctx context.Context, sender Sender) {
-	// The runtime would round a sleep up to a millisecond whenever the process is idle.
-	timer := nonblocking.NewTimer(b.sendRound)
-	defer timer.Close()
+// Run serves until ctx ends, and then resumes every waiter. Delayed rounds are sent on eventLoop, which may be nil.
+func (b *Barrier) Run(ctx context.Context, sender Sender, eventLoop *poller.Poller) {
 	b.mutex.Lock()
-	b.sender, b.timer = sender, timer
+	b.sender, b.timer = sender, eventLoop.NewTimer(b.sendRound)
 	b.mutex.Unlock()
 	<-ctx.Done()
 
@@ -120,7 +117,7 @@ func (b *Barrier) requestLocked(arrival time.Duration) {
 	b.requestedTime = max(b.requestedTime, arrival)
 	if b.sender != nil && !b.isScheduled && b.requestedTime >= b.lastSendTime {
 		b.isScheduled = true
-		b.timer.Reset(b.nextSendTime - b.sender.ReadTime())
+		b.timer.Schedule(b.nextSendTime - b.sender.ReadTime())
 	}
 }
 

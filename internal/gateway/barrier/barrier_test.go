@@ -28,7 +28,7 @@ func startBarrier(t *testing.T) (*Barrier, *recordingSender, func()) {
 	started, sender := new(Barrier), &recordingSender{sendTimes: make(chan time.Duration, 1<<16)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { started.Run(ctx, sender) })
+	running.Go(func() { started.Run(ctx, sender, nil) })
 	stop := func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
 	require.Eventually(t, func() bool {
