@@ -126,6 +126,7 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 	require.Empty(t, strings.Join(received["Tessaly-Audiences"], ""))
 	require.NotContains(t, received, "Authorization")
 
+	c.moveToPoller(func() { user.send(http.MethodGet, "/", "", "Authorization", "Bearer "+revoked.Token) })
 	c.requireRoutesAndHeaders(user, kept.Token)
 
 	c.commitWrite(client.RevokeToken{TokenID: revoked.TokenID})

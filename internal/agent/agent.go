@@ -24,6 +24,7 @@ import (
 	"github.com/tessaly/registry/internal/agent/tokenfile"
 	"github.com/tessaly/registry/internal/gateway/adapter"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 const (
@@ -82,7 +83,9 @@ func Run(ctx context.Context, options Options) error {
 	tessalyv1.RegisterCheckServiceServer(grpcServer, checks)
 	services.RegisterGRPC(grpcServer)
 
-	servers := map[string]func(net.Listener) error{options.HTTPAddress: httpServer.Serve}
+	servers := map[string]func(net.Listener) error{
+		options.HTTPAddress: func(listener net.Listener) error { return httpServer.Serve(httpserver.Listener{Listener: listener}) },
+	}
 	if options.GRPCAddress != "" {
 		servers[options.GRPCAddress] = grpcServer.Serve
 	}
@@ -112,7 +115,7 @@ func Run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func newHTTPServer(services *adapter.Services, health *healthService, logger *slog.Logger) (*http.Server, error) {
+func newHTTPServer(services *adapter.Services, health *healthService, logger *slog.Logger) (*httpserver.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
@@ -127,5 +130,8 @@ func newHTTPServer(services *adapter.Services, health *healthService, logger *sl
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: -1,
 		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
-	return server, services.RegisterHTTP(server, mux)
+	if err := services.RegisterHTTP(server, mux); err != nil {
+		return nil, err
+	}
+	return httpserver.New(server, adapter.IsInlineRequest)
 }

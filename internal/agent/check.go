@@ -10,6 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/gateway/adapter"
 )
 
 // checkService forwards checks. The client reads the send time after a check has arrived, so a caller's own is not needed.
@@ -32,6 +33,11 @@ func (s *checkService) forwardCheck(ctx context.Context, tokenString string, req
 	}
 	// A hedged copy of the check can outlive the call.
 	result, err := s.client.Check(ctx, strings.Clone(tokenString))
+	return convertResult(&result, err, requirement, storage)
+}
+
+func convertResult(result *client.CheckResult, err error, requirement registry.Requirement, storage *tessalyv1.CheckResponse,
+) (*tessalyv1.CheckResponse, error) {
 	switch {
 	case err != nil:
 		return nil, apierror.New(client.ReasonOf(err), "%w", err)
@@ -61,4 +67,17 @@ func (c httpChecker) Check(ctx context.Context, _, _ []string, tokenString strin
 	storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	return c.forwardCheck(ctx, tokenString, requirement, storage)
+}
+
+func (c httpChecker) StartCheck(_ context.Context, _, _ []string, tokenString string, _ int64, requirement registry.Requirement,
+	storage *tessalyv1.CheckResponse, responder adapter.CheckResponder,
+) {
+	if err := requirement.Validate(); err != nil {
+		responder.Respond(nil, err)
+		return
+	}
+	c.client.CheckAsync(strings.Clone(tokenString), client.CheckHandlerFunc(func(result client.CheckResult, err error) {
+		checked, err := convertResult(&result, err, requirement, storage)
+		responder.Post(func() { responder.Respond(checked, err) })
+	}))
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // CheckResponder is the connection's side of a check that waits without a goroutine.
-type CheckResponder interface {
+type CheckResponder = interface {
 	// Post runs task later, preferably on the goroutine that serves the connection. It must not block or run task itself, because
 	// its caller may hold a shard's lock.
 	Post(task func())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 // A TCP load balancer moves only new connections, so a node that is not ready has to end the open ones.
@@ -33,7 +34,6 @@ const (
 type drainer struct {
 	isReady    func() bool
 	grpcServer *grpcserver.Server
-	httpServer *http.Server
 
 	// roundTime is the start of the latest round, or nil while the node is ready. Older connections end.
 	roundTime atomic.Pointer[time.Time]
@@ -46,7 +46,7 @@ type drainer struct {
 
 // newDrainer wraps the handler of httpServer, which must not be serving yet.
 func newDrainer(isReady func() bool, grpcServer *grpcserver.Server, httpServer *http.Server) *drainer {
-	d, next := &drainer{isReady: isReady, grpcServer: grpcServer, httpServer: httpServer}, httpServer.Handler
+	d, next := &drainer{isReady: isReady, grpcServer: grpcServer}, httpServer.Handler
 	d.lastRequestTime.Store(new(time.Time))
 	httpServer.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if !d.hasRequest.Load() && (strings.HasPrefix(request.URL.Path, "/v1/") || strings.HasPrefix(request.URL.Path, "/oauth2/")) {
@@ -92,13 +92,13 @@ func (d *drainer) run(ctx context.Context) {
 
 // stopHTTP returns when the callers have moved away and their requests have ended, or soon after ctx ends. It needs run,
 // and a node that is no longer ready.
-func (d *drainer) stopHTTP(ctx context.Context, listener net.Listener) {
+func (d *drainer) stopHTTP(ctx context.Context, httpServer *httpserver.Server, listener net.Listener) {
 	d.waitForQuiet(maxLameDuckPeriod)
 	// A caller that has not moved finds the port closed before it loses its connections, so it can connect elsewhere.
 	_ = listener.Close() // It fails only if it is closed already.
 	d.isClosing.Store(true)
 	d.waitForQuiet(httpQuietPeriod)
-	_ = d.httpServer.Shutdown(ctx) // The caller closes what is left.
+	_ = httpServer.Shutdown(ctx) // The caller closes what is left.
 }
 
 func (d *drainer) waitForQuiet(timeout time.Duration) {

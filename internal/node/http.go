@@ -9,9 +9,11 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tessaly/registry/internal/gateway/adapter"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 const (
@@ -62,4 +64,15 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	return server, errors.Join(applyHeaderTimeoutToHTTP2(server), n.newAdapterServices().RegisterHTTP(server, mux))
+}
+
+// addHTTPPoller moves the checks of base to the poller. base must have its final handler.
+func (n *node) addHTTPPoller(base *http.Server) (*httpserver.Server, error) {
+	server, err := httpserver.New(base, func(request *http.Request) bool { return n.gateway != nil && adapter.IsInlineRequest(request) })
+	if err != nil {
+		return nil, err
+	}
+	return server, n.metrics.Register(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "tessaly_http_check_connections", Help: "The HTTP/1.1 connections that carry only checks, which the event loop serves."},
+		func() float64 { return float64(server.CountPollerConnections()) }))
 }

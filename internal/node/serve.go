@@ -15,10 +15,10 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
-	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 const (
@@ -70,19 +70,23 @@ func (s *stage) stop() {
 // serve runs every component, and stops them in an order that costs callers no failed request: callers move
 // away first, then leaders, then the gateway returns its leases while the stores can still receive them.
 func (n *node) serve(ctx context.Context) (err error) {
-	httpServer, err := n.newHTTPServer()
+	baseHTTPServer, err := n.newHTTPServer()
 	if err != nil {
 		return err
 	}
 	nodeServer, publicServer := n.newNodeServer(), n.newPublicServer()
-	drainer := newDrainer(func() bool { return len(n.listServingProblems()) == 0 }, publicServer, httpServer)
+	drainer := newDrainer(func() bool { return len(n.listServingProblems()) == 0 }, publicServer, baseHTTPServer)
+	httpServer, err := n.addHTTPPoller(baseHTTPServer)
+	if err != nil {
+		return err
+	}
 	failures := make(chan error, 1)
 	servers, storage, front := newStage(failures), newStage(failures), newStage(failures)
 
 	servers.start("node listener", func(context.Context) error { return nodeServer.Serve(n.nodeListener) })
 	servers.start("gRPC listener", func(context.Context) error { return publicServer.Serve(n.grpcListener) })
 	servers.start("HTTP listener", func(context.Context) error {
-		return httpServer.ServeTLS(connlimit.Listener{Listener: nonblocking.Listener{Listener: n.httpListener}, Limiter: n.connections}, "", "")
+		return httpServer.ServeTLS(connlimit.Listener{Listener: httpserver.Listener{Listener: n.httpListener}, Limiter: n.connections}, "", "")
 	})
 	storage.tasks.Go(func() { n.credentials.Watch(storage.ctx, n.logger) })
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
@@ -118,7 +122,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		if n.store != nil {
 			front.tasks.Go(n.store.Host().AnnounceStop)
 		}
-		n.finishRequests(drainer, drained)
+		n.finishRequests(drainer, httpServer, drained)
 	} else {
 		waitForClose(drained, callDrainTimeout)
 	}
@@ -135,12 +139,12 @@ func (n *node) serve(ctx context.Context) (err error) {
 
 // finishRequests hands over the leaderships, and returns when no public request is in progress, or after requestDrainTimeout.
 // drained is closed once the gRPC server has no connection.
-func (n *node) finishRequests(drainer *drainer, drained <-chan struct{}) {
+func (n *node) finishRequests(drainer *drainer, httpServer *httpserver.Server, drained <-chan struct{}) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestDrainTimeout)
 	defer cancel()
 	var httpDrain sync.WaitGroup
 	defer httpDrain.Wait()
-	httpDrain.Go(func() { drainer.stopHTTP(ctx, n.httpListener) })
+	httpDrain.Go(func() { drainer.stopHTTP(ctx, httpServer, n.httpListener) })
 	n.waitForHandover()
 	waitForClose(drained, callDrainTimeout)
 	if n.gateway != nil {

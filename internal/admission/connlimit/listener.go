@@ -45,6 +45,9 @@ type chargedConnection struct {
 	handshake Handshake
 }
 
+// NetConn returns the connection that the inner listener has accepted.
+func (c *chargedConnection) NetConn() net.Conn { return c.Conn }
+
 func (c *chargedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.handshake.Read(c.Conn, buffer)
 	c.ticket.AddInput(byteCount)

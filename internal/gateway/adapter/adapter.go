@@ -47,6 +47,27 @@ type ConnectionChecker interface {
 	// Check retains no argument, and may return storage. authorization holds the caller's own Authorization values.
 	Check(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
 		requirement registry.Requirement, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error)
+	// StartCheck is Check that never waits, and passes the result to responder. The arguments stay valid until then.
+	StartCheck(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
+		requirement registry.Requirement, storage *tessalyv1.CheckResponse, responder CheckResponder)
+}
+
+// CheckResponder is the connection's side of a check that waits without a goroutine.
+type CheckResponder = interface {
+	// Post runs task later on the goroutine that serves the connection. It never blocks.
+	Post(task func())
+	// Respond must be called once, by StartCheck or by a posted task.
+	Respond(checked *tessalyv1.CheckResponse, err error)
+}
+
+// IsInlineRequest reports whether the handler of request follows the rules of httpserver.Response. That excludes a connection
+// without a credential, whose requests are authenticated before they are routed.
+func IsInlineRequest(request *http.Request) bool {
+	path := request.URL.Path
+	isCheck := path == subrequestPath || strings.HasPrefix(path, subrequestPath+"/") ||
+		request.Method == http.MethodPost && (path == checkPath || path == introspectionPath)
+	// A path with needless escapes may take another route.
+	return isCheck && request.URL.RawPath == "" && !getTicket(request).IsAnonymous()
 }
 
 // RegisterHTTP makes server serve mux with the HTTP protocols added under /v1/ and /oauth2/.
@@ -63,12 +84,12 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	if s.Check == nil {
 		return nil
 	}
-	mux.Handle("POST /v1/check", crossOrigin.Handler(newCheckHandler(jsonAPI)))
+	mux.Handle("POST "+checkPath, crossOrigin.Handler(newCheckHandler(jsonAPI)))
 	mux.HandleFunc(subrequestPath, handleSubrequest)
 	tokenReviews := s.requireCredentialForLongBody(http.HandlerFunc(handleTokenReview))
 	mux.Handle("POST "+tokenReviewPath, tokenReviews)
 	mux.Handle("POST "+tokenReviewPath+"/", tokenReviews)
-	mux.HandleFunc("POST /oauth2/introspect", handleIntrospection)
+	mux.HandleFunc("POST "+introspectionPath, handleIntrospection)
 	if s.Workloads != nil {
 		s.registerTokenEndpoint(mux)
 	}

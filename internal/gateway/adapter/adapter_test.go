@@ -71,6 +71,14 @@ func (m mockChecker) Check(ctx context.Context, authorization, _ []string, token
 	})
 }
 
+func (m mockChecker) StartCheck(ctx context.Context, authorization, bootID []string, tokenString string, sendTime int64,
+	requirement registry.Requirement, storage *tessalyv1.CheckResponse, responder CheckResponder,
+) {
+	go responder.Post(func() {
+		responder.Respond(m.Check(ctx, authorization, bootID, tokenString, sendTime, requirement, storage))
+	})
+}
+
 func (m *mockGateway) RevokeToken(context.Context, *tessalyv1.RevokeTokenRequest) (*tessalyv1.WriteResult, error) {
 	return &tessalyv1.WriteResult{}, m.err
 }

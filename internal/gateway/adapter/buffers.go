@@ -20,6 +20,7 @@ type requestBuffers struct {
 	checked    tessalyv1.CheckResponse
 	audiences  [4]string
 	body       [pooledBodyBytes]byte
+	check      httpCheck
 }
 
 var requestBuffersPool = sync.Pool{New: func() any { return new(requestBuffers) }}
@@ -29,6 +30,7 @@ func acquireBuffers() *requestBuffers { return requestBuffersPool.Get().(*reques
 func (b *requestBuffers) release() {
 	b.document.Reset()
 	b.parameters.reset()
+	b.check = httpCheck{}
 	requestBuffersPool.Put(b)
 }
 
@@ -43,12 +45,6 @@ func (b *requestBuffers) readSmallBody(response http.ResponseWriter, request *ht
 		return nil, newArgumentError("read the request body of at most %d bytes: %v", maxSmallBodyBytes, err)
 	}
 	return body, nil
-}
-
-// checkToken checks tokenString against b.parameters for the caller of request. authorization is as for buildCallerContext.
-func (b *requestBuffers) checkToken(request *http.Request, authorization []string, tokenString string, sendTime int64) (*tessalyv1.CheckResponse, error) {
-	return completePeer(request).checker.Check(request.Context(), authorization, request.Header[bootIDHeader], tokenString, sendTime,
-		b.parameters.getRequirement(), &b.checked)
 }
 
 // writeDocument sends what encode produces, with status 200.

@@ -11,38 +11,48 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
+
+const checkPath = "/v1/check"
 
 // newCheckHandler serves POST /v1/check without the reflection of the generated route, which costs as much as
 // the rest of the request. It passes every request but the usual form to generated, which alone reports errors
 // in the input.
 func newCheckHandler(generated http.Handler) http.Handler {
+	serveGenerated := func(response http.ResponseWriter, request *http.Request) {
+		httpserver.ReleaseRunner(response)
+		generated.ServeHTTP(response, request)
+	}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.RawQuery != "" || request.ContentLength < 0 || request.ContentLength > maxSmallBodyBytes {
-			generated.ServeHTTP(response, request)
+			serveGenerated(response, request)
 			return
 		}
-		buffers := acquireBuffers()
-		defer buffers.release()
-		body, err := buffers.readSmallBody(response, request)
+		c := beginCheck(response, request, writeCheckResponse)
+		body, err := c.readSmallBody(response, request)
 		if err != nil {
-			writeStatus(response, err)
+			c.Respond(nil, err)
 			return
 		}
 		parsed, isPlain := parsePlainCheck(body)
 		if !isPlain {
+			defer c.release()
 			request.Body = io.NopCloser(bytes.NewReader(body))
-			generated.ServeHTTP(response, request)
+			serveGenerated(response, request)
 			return
 		}
-		checked, err := completePeer(request).checker.Check(request.Context(), request.Header["Authorization"], request.Header[bootIDHeader],
-			parsed.token, parsed.sendTime, parsed.requirement, &buffers.checked)
-		if err != nil {
-			writeStatus(response, err)
-			return
-		}
-		buffers.writeDocument(response, func(document *jx.Writer) { encodeCheckResponse(document, checked) })
+		c.authorization, c.tokenString, c.sendTime, c.requirement = request.Header["Authorization"], parsed.token, parsed.sendTime, parsed.requirement
+		c.run()
 	})
+}
+
+func writeCheckResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err error) {
+	if err != nil {
+		writeStatus(c.response, err)
+		return
+	}
+	c.writeDocument(c.response, func(document *jx.Writer) { encodeCheckResponse(document, checked) })
 }
 
 // plainCheck has the fields of a CheckRequest.

@@ -17,30 +17,33 @@ import (
 	"github.com/tessaly/registry/internal/gateway/workload"
 )
 
-const formContentType = "application/x-www-form-urlencoded"
+const (
+	introspectionPath = "/oauth2/introspect"
+	formContentType   = "application/x-www-form-urlencoded"
+)
 
 // inactiveIntrospection gives no reason, as RFC 7662 advises.
 var inactiveIntrospection = []byte(`{"active":false}`)
 
 // handleIntrospection serves RFC 7662.
 func handleIntrospection(response http.ResponseWriter, request *http.Request) {
-	buffers := acquireBuffers()
-	defer buffers.release()
-	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
-	if err == nil {
-		err = buffers.parameters.addQuery(request.URL.RawQuery, "")
+	c := beginCheck(response, request, writeIntrospectionResponse)
+	var err error
+	if c.authorization, c.tokenString, err = parseOAuthRequest(c.requestBuffers, response, request); err == nil {
+		err = c.parameters.addQuery(request.URL.RawQuery, "")
 	}
-	var checked *tessalyv1.CheckResponse
-	if err == nil {
-		checked, err = buffers.checkToken(request, authorization, tokenString, buffers.parameters.readSendTime(request))
-	}
+	c.runWithParameters(err)
+}
+
+func writeIntrospectionResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err error) {
+	response, request := c.response, c.request
 	recognizeFormCredential(request, err)
 	switch {
 	case err != nil:
 		// Section 2.3 has 401 also for a caller that lacks the privilege.
 		writeOAuthError(response, request, err, http.StatusUnauthorized)
 	case isValid(checked):
-		buffers.writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
+		c.writeDocument(response, func(document *jx.Writer) { encodeIntrospection(document, checked) })
 	default:
 		writeEncodedJSON(response, http.StatusOK, inactiveIntrospection)
 	}

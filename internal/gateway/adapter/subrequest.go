@@ -87,17 +87,15 @@ func parseSubrequest(request *http.Request, parameters *checkParameters) (err er
 // user's method and appends the end user's path and query. Authorization holds the token under test, so
 // the proxy authenticates with a certificate.
 func handleSubrequest(response http.ResponseWriter, request *http.Request) {
-	var tokenString string
+	c := beginCheck(response, request, writeSubrequestResponse)
 	if values := request.Header["Authorization"]; len(values) == 1 {
-		tokenString = token.ParseBearer(values[0])
+		c.tokenString = token.ParseBearer(values[0])
 	}
-	buffers := acquireBuffers()
-	defer buffers.release()
-	var checked *tessalyv1.CheckResponse
-	err := parseSubrequest(request, &buffers.parameters)
-	if err == nil {
-		checked, err = buffers.checkToken(request, nil, tokenString, buffers.parameters.readSendTime(request))
-	}
+	c.runWithParameters(parseSubrequest(request, &c.parameters))
+}
+
+func writeSubrequestResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err error) {
+	response := c.response
 	switch header := response.Header(); {
 	case err != nil:
 		writeJSON(response, classifyProxyError(err), map[string]string{"message": err.Error()})
@@ -111,7 +109,7 @@ func handleSubrequest(response http.ResponseWriter, request *http.Request) {
 		header.Set("WWW-Authenticate", insufficientScopeChallenge)
 		writeEncodedJSON(response, http.StatusForbidden, insufficientScopeDocument)
 	default:
-		header.Set("WWW-Authenticate", selectChallenge(tokenString))
+		header.Set("WWW-Authenticate", selectChallenge(c.tokenString))
 		writeHeader(response, http.StatusUnauthorized)
 	}
 }

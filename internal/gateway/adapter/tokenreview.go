@@ -44,24 +44,25 @@ type tokenReview struct {
 // handleTokenReview serves kube-apiserver's token authentication webhook. A refusal is an HTTP error,
 // because kube-apiserver caches "authenticated": false.
 func handleTokenReview(response http.ResponseWriter, request *http.Request) {
-	buffers := acquireBuffers()
-	defer buffers.release()
-	review, err := parseTokenReview(buffers, response, request)
-	if err == nil {
-		err = addTokenReviewParameters(&buffers.parameters, request.URL)
+	var review tokenReview
+	c := beginCheck(response, request, review.writeResponse)
+	var err error
+	if review, err = parseTokenReview(c.requestBuffers, response, request); err == nil {
+		err = addTokenReviewParameters(&c.parameters, request.URL)
 	}
-	var checked *tessalyv1.CheckResponse
-	if err == nil {
-		checked, err = buffers.checkToken(request, request.Header["Authorization"], review.token, buffers.parameters.readSendTime(request))
-	}
+	c.authorization, c.tokenString = request.Header["Authorization"], review.token
+	c.runWithParameters(err)
+}
+
+func (r *tokenReview) writeResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err error) {
 	if err != nil {
-		writeStatus(response, err)
+		writeStatus(c.response, err)
 		return
 	}
-	if audience := buffers.parameters.audience; len(review.audiences) == 0 && audience != "" {
-		review.audiences = append(review.audiences, audience)
+	if audience := c.parameters.audience; len(r.audiences) == 0 && audience != "" {
+		r.audiences = append(r.audiences, audience)
 	}
-	buffers.writeDocument(response, func(document *jx.Writer) { review.encodeResponse(document, checked) })
+	c.writeDocument(c.response, func(document *jx.Writer) { r.encodeResponse(document, checked) })
 }
 
 // addTokenReviewParameters also reads the rest of the path as a query, because kube-apiserver discards the query
