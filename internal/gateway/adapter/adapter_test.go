@@ -225,6 +225,7 @@ func TestCheckResponseEqualsProtobufJSON(t *testing.T) {
 	for _, checked := range []*tessalyv1.CheckResponse{
 		{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, InvalidReason: tessalyv1.InvalidReason_INVALID_REASON_REVOKED},
 		{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 1<<64 - 1, Scopes: []string{"a", "<b>"}, Audiences: []string{"c"}, ExpireTimeUnixSeconds: 7},
+		{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, TokenId: "id"},
 	} {
 		expected, err := jsonMarshaler.Marshal(checked)
 		require.NoError(t, err)

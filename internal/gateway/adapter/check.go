@@ -125,5 +125,6 @@ func encodeCheckResponse(document *jx.Writer, checked *tessalyv1.CheckResponse) 
 	document.Int64(checked.GetExpireTimeUnixSeconds())
 	document.RawStr(`","requirement_met":`)
 	document.Bool(checked.GetRequirementMet())
+	addString(document, `,"token_id":`, checked.GetTokenId())
 	document.ObjEnd()
 }
