@@ -126,7 +126,6 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 	require.Empty(t, strings.Join(received["Tessaly-Audiences"], ""))
 	require.NotContains(t, received, "Authorization")
 
-	c.moveToPoller(func() { user.send(http.MethodGet, "/", "", "Authorization", "Bearer "+revoked.Token) })
 	c.requireRoutesAndHeaders(user, kept.Token)
 
 	c.commitWrite(client.RevokeToken{TokenID: revoked.TokenID})
@@ -176,7 +175,9 @@ func (c *testCluster) requireRoutesAndHeaders(user protocolCaller, secret string
 
 func TestNginx(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
-	c.requireFailClosed(c.startNginx("a1", "a1", "a1"))
+	user := c.startNginx("a1", "a1", "a1")
+	c.moveToPoller(func() { user.send(http.MethodGet, "/", "", "Authorization", "Bearer unknown") })
+	c.requireFailClosed(user)
 }
 
 func TestNginxFailsOverToAnotherZone(t *testing.T) {
