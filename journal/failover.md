@@ -151,3 +151,11 @@ lease, so the new answer can be early. Neither is safe until that lease has ende
 
 A simulated seed with a stalled state database left a gateway without service. It loaded each snapshot from its own zone's replica, which was behind the start of the leader's log, and was told to load another. After
 one such snapshot it now asks the leader.
+
+## A transfer to the store that had just failed
+
+With a zone killed, the longest write usually took 60 to 80 ms, but 168 and 209 ms in 2 of 12 runs at 1,000 writes/s on four busy cores. The first guess was a split vote, since
+candidates are ranked by their durable log and campaign with their whole one. The logs showed clean elections that ended within 25 ms. Then the balancer saw six leaders on its
+store and four on the dead one, which counts as active for 400 ms, and started a transfer. That refuses the shard's writes for an election timeout.
+
+A follower is now *silent* once its streams have ended or it has not responded for half an election timeout, and the balancer skips it. In 20 further runs the longest write took 41 to 95 ms.

@@ -63,7 +63,8 @@ func selectSuccessor(view *clusterView, status multiraft.Status, counts map[uint
 	for _, follower := range status.Followers {
 		store := view.stores[follower.StoreID]
 		isPlaced := slices.Contains(view.groups[status.Group].StoreIds, follower.StoreID)
-		if isPlaced && store.stable && store.acceptsLeaders && canTakeOver(follower) && (bestID == 0 || counts[follower.StoreID] < counts[bestID]) {
+		isReady := store.stable && store.acceptsLeaders && canTakeOver(follower) && !follower.IsSilent
+		if isPlaced && isReady && (bestID == 0 || counts[follower.StoreID] < counts[bestID]) {
 			bestID = follower.StoreID
 		}
 	}

@@ -231,6 +231,12 @@ func TestPlanTransfers(t *testing.T) {
 	require.Equal(t, []transfer{{1, 201}, {2, 301}}, planTransfers(view, buildLed(2), shards, true))
 
 	led := buildLed(6)
+	for index := range led {
+		led[index].Followers[0].IsSilent = true
+	}
+	require.Equal(t, []transfer{{1, 301}}, planTransfers(view, led, shards, false), "the other store has just failed")
+
+	led = buildLed(6)
 	led[0].Followers[1].CaughtUp = false
 	view.stores[201] = storeView{stable: true}
 	require.Equal(t, []transfer{{2, 301}}, planTransfers(view, led, shards, false))

@@ -236,8 +236,12 @@ func (e *elector) chooseSuccessor(health *storeHealth, isBlocked bool) uint64 {
 		return !e.canSucceed(follower) || !isBetter
 	})
 	// A new leader serves no write until it has applied its log, and one on probation may fail again.
-	for _, isAvoided := range []func(uint64) bool{r.host.isLagging, r.host.isOnProbation} {
-		if others := slices.DeleteFunc(slices.Clone(candidates), func(f FollowerStatus) bool { return isAvoided(f.StoreID) }); len(others) > 0 {
+	for _, isAvoided := range []func(FollowerStatus) bool{
+		func(f FollowerStatus) bool { return f.IsSilent },
+		func(f FollowerStatus) bool { return f.IsLagging },
+		func(f FollowerStatus) bool { return r.host.isOnProbation(f.StoreID) },
+	} {
+		if others := slices.DeleteFunc(slices.Clone(candidates), isAvoided); len(others) > 0 {
 			candidates = others
 		}
 	}

@@ -40,6 +40,18 @@ func TestBrokenStreamsElectTheHighestRankBeforeTheTimeout(t *testing.T) {
 	}
 }
 
+// The ticks are stopped, so the stopped follower stays active.
+func TestFollowerWithBrokenStreamsIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, _ := c.pinLeader()
+	stopped := c.stores[leader.id%3+1]
+	isSilent := func() bool { return findFollower(leader.getReplica().Status().Followers, stopped.id).IsSilent }
+	waitUntil(t, "the follower has responded", func() bool { return !isSilent() })
+	stopped.stop()
+	waitUntil(t, "the follower is silent", isSilent)
+}
+
 func TestFlappingStoreIsOnProbationUntilItHasBeenPrompt(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)

@@ -186,11 +186,6 @@ func (h *Host) getHealth(storeID uint64) *storeHealth {
 	return health
 }
 
-func (h *Host) isLagging(storeID uint64) bool {
-	health := h.getHealth(storeID)
-	return health != nil && health.isLagging
-}
-
 func (h *Host) isOnProbation(storeID uint64) bool {
 	health := h.getHealth(storeID)
 	return health != nil && health.isOnProbation

@@ -61,6 +61,9 @@ type FollowerStatus struct {
 	HoldsLog bool
 	// IsLagging means that the follower's state machines are behind their logs, or have recently blocked a leader.
 	IsLagging bool
+	// IsSilent means that the follower has probably failed, although it may still be Active. A transfer of the
+	// leadership to it would refuse writes for an election timeout.
+	IsSilent bool
 	// SinceResponse is the time since the last response. Without one in this term, it is the time
 	// since the last change of leader or configuration.
 	SinceResponse time.Duration
@@ -143,6 +146,7 @@ func (r *Replica) listFollowers() []FollowerStatus {
 			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
 			HoldsLog:          r.holds.byFollower[storeID] != nil,
 			IsLagging:         health != nil && health.isLagging,
+			IsSilent:          silentTicks > electionTicks/2 || r.host.getPeer(storeID).incomingStreamCount.Load() == 0,
 			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,
 		})
 	})
