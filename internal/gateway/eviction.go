@@ -8,30 +8,25 @@ import (
 )
 
 const (
-	// horizonInterval is the period in which each shard advances its index's horizon.
+	// horizonInterval separates the passes, each of which advances the horizons.
 	horizonInterval = 4 * time.Second
-	// evictionPause follows each step, over all shards. That allows 200,000 evictions per second, with a fifth of a core.
+	// evictionPause follows each step. That allows 200,000 evictions per second, with a fifth of a core.
 	evictionPause = time.Millisecond
 )
 
-// evictUntilReload evicts the shard's expired tokens until it needs another snapshot, or ctx ends.
-func (l *snapshotLoader) evictUntilReload(ctx context.Context, target *shard) {
-	ticker := time.NewTicker(horizonInterval)
-	defer ticker.Stop()
-	for previousTime := l.options.Clock.Monotonic(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-target.reloadSignal:
-			return
-		case <-ticker.C:
-		}
-		monotonicTime := l.options.Clock.Monotonic()
-		if target.advanceHorizon(l.readEarliestTime(), monotonicTime-previousTime) {
-			l.options.Logger.Warn("loading the shard again, because the clocks were ahead when it was loaded", "shard", target.number)
+// runEviction evicts the expired tokens of one shard after another, until ctx ends.
+func (r *router) runEviction(ctx context.Context) {
+	for previousTime := r.options.Clock.Monotonic(); wakeup.Sleep(ctx, horizonInterval); {
+		now, monotonicTime := r.readEarliestTime(), r.options.Clock.Monotonic()
+		for _, target := range r.getShards() {
+			if target.advanceHorizon(now, monotonicTime-previousTime) {
+				r.options.Logger.Warn("loading the shard again, because the clocks were ahead when it was loaded", "shard", target.number)
+			}
 		}
 		previousTime = monotonicTime
-		for ctx.Err() == nil && l.takeEvictionStep(ctx, target) {
+		for _, target := range r.getShards() {
+			for target.evictExpired() && wakeup.Sleep(ctx, evictionPause) {
+			}
 		}
 	}
 }
@@ -54,11 +49,9 @@ func (s *shard) advanceHorizon(now int64, elapsed time.Duration) (isReloading bo
 	return false
 }
 
-func (l *snapshotLoader) takeEvictionStep(ctx context.Context, target *shard) (hasEvicted bool) {
-	l.evictionMutex.Lock()
-	defer l.evictionMutex.Unlock()
-	target.mutex.Lock()
-	hasEvicted = target.index != nil && target.index.EvictExpired()
-	target.mutex.Unlock()
-	return hasEvicted && wakeup.Sleep(ctx, evictionPause)
+// evictExpired is index.Index.EvictExpired under the shard's lock.
+func (s *shard) evictExpired() (hasEvicted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index != nil && s.index.EvictExpired()
 }

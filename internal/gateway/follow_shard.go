@@ -10,7 +10,7 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
-	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/gateway/checkpoint"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -46,6 +46,8 @@ type shard struct {
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
+	// finalState is what the shard had when the gateway stopped.
+	finalState checkpoint.State
 	// receivedHash is the short hash of the holder's received sequence, or zero if its leader sent none.
 	receivedHash uint64
 	// hasDiverged is set from the discovery of another history at the leader until the next snapshot is installed.
@@ -286,18 +288,18 @@ func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, submitted q
 	}
 }
 
-// install starts serving from an index that holds the state at position.
-func (s *shard) install(loaded *index.Index, id freshness.HolderID, position *logentry.Position) error {
+// install starts serving from an index that holds the state at position, which committed no later than commitTime.
+func (s *shard) install(loaded *index.Index, id freshness.HolderID, position freshness.Position, commitTime int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if loaded.GetEpoch() != s.epoch {
 		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
 	}
 	s.index = loaded
-	s.holder = freshness.NewHolder[*index.Change](id, loaded, freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}, s.witness)
+	s.holder = freshness.NewHolder[*index.Change](id, loaded, position, s.witness)
 	s.receivedHash = s.holder.Base().Hash
-	s.snapshotSequence = position.GetSequence()
-	s.witnessed.latestCommitTime = position.GetCommitTime()
+	s.snapshotSequence = position.Sequence
+	s.witnessed.latestCommitTime = commitTime
 	s.hasDiverged.Store(false)
 	s.isSnapshotTooOld.Store(false)
 	if leader := s.leader.Load(); leader != nil {
@@ -314,12 +316,6 @@ func (s *shard) reloadLocked(hasDiverged bool) {
 	wakeup.Signal(s.reloadSignal)
 }
 
-func (s *shard) unload() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unloadLocked()
-}
-
 // unloadLocked stops serving, then returns the lease so that writes need not wait for its end.
 func (s *shard) unloadLocked() {
 	if s.holder == nil {
@@ -330,6 +326,8 @@ func (s *shard) unloadLocked() {
 	if leader := s.leader.Load(); leader != nil {
 		leader.session.returnLease(&nodepb.LeaseReturn{Shard: s.number, HolderId: uint64(s.holder.ID())})
 	}
-	s.index.Free()
+	if s.index != s.finalState.Index {
+		s.index.Free()
+	}
 	s.index, s.holder = nil, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
@@ -38,23 +39,26 @@ type snapshotLoader struct {
 	loadCount prometheus.Counter
 	// stallTimes has the time.Time of the last snapshotChunkTimeout, by store ID.
 	stallTimes sync.Map
-	// evictionMutex is held for a step of an eviction and its pause.
-	evictionMutex sync.Mutex
 }
 
-// keepLoaded loads the shard's snapshot, and loads a new one whenever the shard asks for it.
+// keepLoaded loads the shard's checkpoint or a snapshot, and loads a new snapshot whenever the shard asks for it.
 func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
-	defer target.unload()
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		if l.tryLoad(ctx, target, attempt) {
-			attempt = -1
-			l.evictUntilReload(ctx, target)
+	defer target.stop()
+	for isLoaded := l.resumeFromCheckpoint(ctx, target); ctx.Err() == nil; isLoaded = false {
+		for attempt := 0; !isLoaded && waitBeforeAttempt(ctx, attempt); attempt++ {
+			isLoaded = l.tryLoad(ctx, target, attempt)
 		}
 		select {
-		case <-time.After(snapshotRetryInterval):
+		case <-target.reloadSignal:
+			wakeup.Sleep(ctx, snapshotRetryInterval)
 		case <-ctx.Done():
 		}
 	}
+}
+
+// waitBeforeAttempt returns false if ctx has ended.
+func waitBeforeAttempt(ctx context.Context, attempt int) bool {
+	return ctx.Err() == nil && (attempt == 0 || wakeup.Sleep(ctx, snapshotRetryInterval))
 }
 
 // tryLoad selects the source only once it has a slot, because the loads before it may find a store stalled.
@@ -125,7 +129,8 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 		return err
 	}
 	tokenCount := loaded.ComputeStatistics().TokenCount
-	if err := target.install(loaded, freshness.HolderID(rand.Uint64()), position); err != nil {
+	base := freshness.Position{Sequence: position.GetSequence(), Hash: logentry.ShortenHash(position.GetHash())}
+	if err := target.install(loaded, freshness.HolderID(rand.Uint64()), base, position.GetCommitTime()); err != nil {
 		loaded.Free()
 		return err
 	}

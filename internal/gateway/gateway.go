@@ -21,6 +21,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/readiness"
 	"github.com/tessaly/registry/internal/gateway/admit"
+	"github.com/tessaly/registry/internal/gateway/checkpoint"
 	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/gateway/workload"
 	"github.com/tessaly/registry/internal/gateway/write"
@@ -50,6 +51,7 @@ type Options struct {
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 	Credentials *pki.Credentials
+	Checkpoints checkpoint.Directory
 	// MajorityTime decides expiry.
 	MajorityTime *clock.Majority
 	// LocalStore is nil if the process has no store.
@@ -134,7 +136,7 @@ func (g *Gateway) GetServices() (tessalyv1.CheckServiceServer, tessalyv1.Registr
 }
 
 // Run waits for a topology and the time, and then follows every shard. When ctx ends, it stops answering, returns its
-// leases and ends the open check streams.
+// leases and ends the open check streams. The caller must then call SaveCheckpoints.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.writer.Close()
 	current, err := g.options.Topology.Wait(ctx)
@@ -161,6 +163,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	loaders.Go(func() { g.prober.run(ctx) })
 	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
+	loaders.Go(func() { g.runEviction(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {
 		loaders.Go(func() { loader.keepLoaded(ctx, loaded) })

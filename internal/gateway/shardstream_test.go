@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/freshness"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -33,8 +32,8 @@ func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 	const holderID, lastSequence = 7, 2
 	g := buildGateway()
 	target, leader, laggingVoter := g.getShards()[0], newSession(g, 1, "a"), g.prober.links.Open(2)
-	require.NoError(t, target.install(index.New(1), holderID, new(logentry.Position)))
-	t.Cleanup(target.unload)
+	require.NoError(t, target.install(index.New(1), holderID, freshness.Position{}, 0))
+	t.Cleanup(target.stop)
 	announceTerm := func(term uint64) []*nodepb.Leadership { return []*nodepb.Leadership{{Term: term, Leading: true}} }
 	subscribeAndBuildGrant := func(sendTime time.Duration) []*nodepb.Grant {
 		message := new(nodepb.FollowRequest)

@@ -97,7 +97,10 @@ func (n *node) run(ctx context.Context) (err error) {
 			err = errors.Join(err, closeResource())
 		}
 	}()
-	for _, open := range []func() error{n.loadCredentials, n.openDirectory, n.createConnectionLimiter, n.openListeners, n.connectPeers, n.openStore, n.createGateway} {
+	for _, open := range []func() error{
+		n.loadCredentials, n.openDirectory, func() error { return n.saveCheckpointsOnClose(ctx) },
+		n.createConnectionLimiter, n.openListeners, n.connectPeers, n.openStore, n.createGateway,
+	} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -200,6 +203,7 @@ func (n *node) createGateway() error {
 	options := gateway.Options{
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		MajorityTime:         n.monitor.GetMajority(),
+		Checkpoints:          n.locateCheckpoints(),
 		Multiplexer:          n.pool.Multiplexer(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,

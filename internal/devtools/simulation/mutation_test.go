@@ -53,6 +53,21 @@ var mutants = []mutant{
 		replace("store/follow/logtail.go", "t.committed.appendChanges(nil, start, maxReplyBytes)", "nil"),
 	},
 	{
+		"rule 15, a checkpoint continues at the replica's position", "restart", checker.Revocation,
+		slices.Concat(
+			replace("gateway/follow_checkpoint.go", "position freshness.Position) (commitTime", "position *freshness.Position) (commitTime"),
+			replace("gateway/follow_checkpoint.go", "target, file.Position); err", "target, &file.Position); err"),
+			replace("gateway/follow_checkpoint.go", "target.number, position)", "target.number, *position)"),
+			replace("gateway/follow_checkpoint.go", "if response.GetFound() {",
+				"if response.GetFound() { *position = freshness.Position{Sequence: response.Position.Sequence}"),
+		),
+	},
+	{
+		"rule 12, a checkpoint claims its pending changes", "restart", checker.Revocation,
+		replace("gateway/follow_checkpoint.go", "Position: s.holder.Base()",
+			"Position: freshness.Position{Sequence: s.holder.Received(), Hash: s.receivedHash}"),
+	},
+	{
 		"rule 13, one reply suffices", "partition,failovers", checker.Revocation,
 		replace("core/freshness/probe.go", "s.count() > len(voters)/2", "s.count() > 0"),
 	},
