@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// fillFrameCount frames in the active segment start the filling of the next. A segment with fewer
 	// has large frames, for which writing every block twice would cost more than it saves.
 	fillFrameCount = 512
+	// While the active segment has filled blocks left, that also waits until a fillStartDivisor-th of them is used.
+	fillStartDivisor = 8
 	// The filling writes fillChunkSize bytes per fillInterval, so that it delays no frame for long.
 	fillChunkSize = 512 << 10
 	fillInterval  = 6 * time.Millisecond
@@ -39,8 +42,10 @@ type segmentAllocator struct {
 	sparePaths  chan string
 	// fillSignal asks for the filling of the segment that is ready, or else of the next one.
 	fillSignal chan struct{}
-	stopping   chan struct{}
-	stopped    sync.WaitGroup
+	// filledNumber is that of the last segment that was filled completely.
+	filledNumber atomic.Uint32
+	stopping     chan struct{}
+	stopped      sync.WaitGroup
 }
 
 func startSegmentAllocator(options Options, firstNumber uint32) *segmentAllocator {
@@ -94,13 +99,16 @@ func (a *segmentAllocator) requestFill() {
 // fillChunk extends the file of an empty segment with zeros, and reports whether it did. An error only
 // ends the filling, since no frame depends on those blocks.
 func (a *segmentAllocator) fillChunk(s *segment) bool {
-	info, err := s.file.Stat()
-	if err != nil {
+	size := min(int64(roundUpToBlock(int(a.options.SegmentSize)))-s.filledSize, fillChunkSize)
+	if size <= 0 {
+		a.filledNumber.Store(s.number)
 		return false
 	}
-	offset := roundUpToBlock(int(info.Size()))
-	size := min(roundUpToBlock(int(a.options.SegmentSize))-offset, fillChunkSize)
-	return size > 0 && s.writer.writeBlocks(getZeroChunk()[:size], int64(offset)) == nil
+	if s.writer.writeBlocks(getZeroChunk()[:size], s.filledSize) != nil {
+		return false
+	}
+	s.filledSize += size
+	return true
 }
 
 var getZeroChunk = sync.OnceValue(func() []byte { return allocateBlocks(fillChunkSize) })
@@ -153,12 +161,17 @@ func (a *segmentAllocator) createSegment(number uint32) (*segment, error) {
 	return s, nil
 }
 
-// writeHeader also sets s.writer, to a direct one if the file system accepts that for the header.
+// writeHeader also sets s.filledSize, and s.writer, to a direct one if the file system accepts that for the header.
 func (a *segmentAllocator) writeHeader(s *segment, path string) error {
 	// Other errors mean that the file system does not support preallocation.
 	if err := s.file.Preallocate(0, a.options.SegmentSize); errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	s.filledSize = int64(roundUpToBlock(max(int(info.Size()), blockSize)))
 	header := padBlocks(append(allocateBlocks(blockSize), encodeSegmentHeader(s.number, s.salt)...))
 	if a.options.FS == vfs.Default {
 		if writer, err := openDirectWriter(path); err == nil {

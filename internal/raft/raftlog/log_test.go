@@ -169,6 +169,24 @@ func TestRealFilesAreFilledRecycledAndReadBack(t *testing.T) {
 	require.NoError(t, l.Close())
 }
 
+func TestUnfilledSegmentEndsOnceTheNextIsFilled(t *testing.T) {
+	t.Parallel()
+	options := Options{FS: vfs.NewMem(), Directory: "log", SegmentSize: 8 << 20}
+	l, err := Open(options)
+	require.NoError(t, err)
+	g := l.Group(1)
+	appendEntries(t, g, fillFrameCount)
+	require.Eventually(t, func() bool { return l.allocator.filledNumber.Load() == 2 }, time.Minute, time.Millisecond)
+	appendEntries(t, g, 2*fillFrameCount)
+	require.Len(t, l.listSegments(), 2, "the filled segment continues")
+	require.NoError(t, l.Close())
+
+	l, err = Open(options)
+	require.NoError(t, err)
+	requireEntries(t, l.Group(1), 1, 3*fillFrameCount)
+	require.NoError(t, l.Close())
+}
+
 func TestRingHoldsOnlyTheNewestBytes(t *testing.T) {
 	ring, buffer := frameRing{contents: make([]byte, 8)}, make([]byte, 4)
 	ring.append([]byte("abcde"), 0)

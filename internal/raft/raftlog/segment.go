@@ -36,6 +36,8 @@ type segment struct {
 	ringOrigin int64
 	// writer is set from the segment's creation until it is full. It belongs to one goroutine at a time.
 	writer blockWriter
+	// filledSize is the offset up to which the file was written before its first frame. It belongs to writer's goroutine.
+	filledSize int64
 
 	// fileMutex keeps the file from being closed and recycled during a read.
 	fileMutex sync.RWMutex

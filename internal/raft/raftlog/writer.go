@@ -18,8 +18,9 @@ type writer struct {
 	log    *Log
 	active *segment
 	// frameCount counts the frames of the active segment.
-	frameCount int
-	encoder    frameEncoder
+	frameCount       int
+	hasRequestedFill bool
+	encoder          frameEncoder
 	// cachedWrites lists the cache's contents over all groups, oldest first.
 	cachedWrites []cachedWrite
 	cachedBytes  int64
@@ -92,13 +93,23 @@ func (w *writer) commitBatch(batch []*request) error {
 	return nil
 }
 
-// startFrame switches to a new segment if the active one is full. A segment's first frame repeats
+// continueSegment counts a frame, and reports whether the active segment takes it. A segment that was not filled, such as a
+// process's first, ends as soon as the next one is. A quiet store would otherwise pay for its slower writes for days.
+func (w *writer) continueSegment() bool {
+	s, allocator := w.active, w.log.allocator
+	size := s.size.Load()
+	if w.frameCount++; !w.hasRequestedFill && w.frameCount >= fillFrameCount && size >= s.filledSize/fillStartDivisor {
+		w.hasRequestedFill = true
+		allocator.requestFill()
+	}
+	hasFasterSuccessor := w.hasRequestedFill && size > s.filledSize && allocator.filledNumber.Load() > s.number
+	return size < w.log.options.SegmentSize && !hasFasterSuccessor
+}
+
+// startFrame switches to a new segment if the active one has ended. A segment's first frame repeats
 // the state and metadata of every group, so that older segments matter only for their entries.
 func (w *writer) startFrame() error {
-	if w.active != nil && w.active.size.Load() < w.log.options.SegmentSize {
-		if w.frameCount++; w.frameCount == fillFrameCount {
-			w.log.allocator.requestFill()
-		}
+	if w.active != nil && w.continueSegment() {
 		w.encoder.startFrame(w.active.salt, w.active.size.Load())
 		return nil
 	}
@@ -111,7 +122,7 @@ func (w *writer) startFrame() error {
 	if err != nil {
 		return err
 	}
-	w.active, w.frameCount, next.ringOrigin = next, 1, w.log.ring.end-blockSize
+	w.active, w.frameCount, w.hasRequestedFill, next.ringOrigin = next, 1, false, w.log.ring.end-blockSize
 	w.encoder.startFrame(next.salt, blockSize)
 	for _, g := range w.log.Groups() {
 		w.encoder.addState(g.id, g.pending.groupState)
