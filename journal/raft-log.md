@@ -52,6 +52,8 @@ One thread wrote 7 to 8 KB and made it durable, 700 times per variant, twice, on
 
 - **Filling is conditional.** It starts when the active segment reaches 512 frames, and ends when the segment is needed. A restore
   writes few large frames, so it never pays for it.
+- **An unfilled segment ends early,** as soon as the next one is filled. A process's first segment is never filled, and 64 MiB last a quiet store for days. At 300 writes/s
+  the log's writes fell from 9.3% of three nodes' profile to 7.4% (one run, on four cores of a busy machine). The total CPU varied by more than that. The cost is one partly used segment per start.
 - **The format did not change.** A frame's first block repeats the preceding bytes, as the page cache did. Padding frames to blocks would
   have wasted 2 KB each. The in-memory file system of the crash tests gets the same blocks.
 - **The cache** held 64 MiB of decoded entries, each of several heap objects. Direct writes made a cache more important, so the newest 64 MiB of
