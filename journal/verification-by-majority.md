@@ -60,7 +60,8 @@ Each removed rule has a sequence built to expose it, since a forgotten promise n
 | No demotion; demotion to four | `zone-and-machine`; `alternating-zones` | 1; 1 | availability |
 
 Rule 5 at nine voters had been only reasoning; its mutant failed there at the sixth seed. At five it first survived 12 seeds, because the sequence often restored the zone that had one voter left.
-Rule 4, which the model found redundant beside rule 2, and the two rules for confirmations have unit tests and no mutant.
+No sequence can expose rule 4, which the model found redundant beside rule 2. Its mutant must fail a unit test instead, as must those of the two rules for confirmations, the second round, and the
+pending and outgoing voter sets. The last of these survived all of the package's tests at first, because no case had a majority of the incoming set alone.
 
 With all rules, 1,165 new seeds gave no wrong answer: 401 with six voters, 300 with nine, and 464 with the default mix. That is short of the planned 10,000, because a seed with nine voters takes about 8 s of CPU.
 Four did not pass, all for the harness. One cut a zone off while an erased disk was still a voter, which the zone's other voter had hidden from the precondition. Three seeds with nine voters ended after about 45 s of

@@ -58,6 +58,7 @@ func TestVerificationNeedsAMajorityOfEachVoterSet(t *testing.T) {
 		"pending": {Applied: previous, Pending: []*nodepb.VoterSet{{Index: 4, StoreIds: []uint64{7}, IncomingStoreIds: next}}},
 	} {
 		require.False(t, collectReports(report, []uint64{2, 3, 4, 5}, nil).isComplete(), name)
+		require.False(t, collectReports(report, []uint64{2, 3, 6, 7}, nil).isComplete(), "%s, without a majority of the previous set", name)
 		require.True(t, collectReports(report, []uint64{2, 3, 4, 5, 7}, nil).isComplete(), name)
 		for _, set := range append(report.Pending, report.Applied) {
 			set.IncomingStoreIds, set.OutgoingStoreIds = nil, nil

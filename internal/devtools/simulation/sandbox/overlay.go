@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -90,9 +91,18 @@ func simulationListen(address string) (Listener, error)`},
 // overlay patches the standard library in goRoot, and applies extraPatches, whose paths are absolute.
 func WriteOverlay(outputDirectory, goRoot string, extraPatches []Patch) (string, error) {
 	sources := map[string]string{filepath.Join(goRoot, "src/runtime/simulation.go"): runtimeSource}
-	for _, patch := range append(standardLibraryPatches[:len(standardLibraryPatches):len(standardLibraryPatches)], extraPatches...) {
+	return writePatchedSources(outputDirectory, filepath.Join(goRoot, "src"), sources, slices.Concat(standardLibraryPatches, extraPatches))
+}
+
+// WritePlainOverlay is WriteOverlay with the unchanged standard library, for patches with paths relative to sourceDirectory.
+func WritePlainOverlay(outputDirectory, sourceDirectory string, patches []Patch) (string, error) {
+	return writePatchedSources(outputDirectory, sourceDirectory, map[string]string{}, patches)
+}
+
+func writePatchedSources(outputDirectory, sourceDirectory string, sources map[string]string, patches []Patch) (string, error) {
+	for _, patch := range patches {
 		if !filepath.IsAbs(patch.File) {
-			patch.File = filepath.Join(goRoot, "src", patch.File)
+			patch.File = filepath.Join(sourceDirectory, patch.File)
 		}
 		if err := patch.apply(sources); err != nil {
 			return "", err
