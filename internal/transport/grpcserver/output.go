@@ -13,7 +13,7 @@ import (
 const (
 	frameHeaderBytes = 9
 	// maxReaderWriteBytes is the most that the reader writes itself. A larger write is likely to block.
-	maxReaderWriteBytes = 16 << 10
+	maxReaderWriteBytes = 64 << 10
 )
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}

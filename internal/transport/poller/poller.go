@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/nonblocking"
 	"github.com/tessaly/registry/internal/base/workers"
 )
 
@@ -24,6 +25,8 @@ const (
 	// stallTimeout is the time without a new turn after which another runner starts. It bounds the delay behind a long
 	// turn, or behind a runner that waits for a lock or a page.
 	stallTimeout = time.Millisecond
+	// processorCountInterval is the period at which GOMAXPROCS is read. It follows the process's CPU affinity and quota.
+	processorCountInterval = 100 * time.Millisecond
 	// maxRunnersPerProcessor bounds the runners that replace stalled ones.
 	maxRunnersPerProcessor = 4
 )
@@ -31,10 +34,11 @@ const (
 // Poller serves detached connections. A nil Poller detaches none.
 type Poller struct {
 	// start runs a function on another goroutine.
-	start      func(func())
-	events     *eventSet
-	timers     timerList
-	stallTimer *time.Timer
+	start  func(func())
+	events *eventSet
+	timers timerList
+	// stallTimer is postponed while turns begin, so it wakes no thread unless they stop.
+	stallTimer nonblocking.Timer
 	// isWaiting is true while a runner waits for an event, which one at a time does. It is set under mutex.
 	isWaiting atomic.Bool
 
@@ -54,8 +58,10 @@ type Poller struct {
 	// collectTime is the last time at which events were collected, and turnTime the last at which a turn began.
 	collectTime, turnTime time.Duration
 	// meanWaitTime is a moving average of the waits for an event.
-	meanWaitTime                     time.Duration
-	isStallCheckScheduled, isClosing bool
+	meanWaitTime time.Duration
+	// stallCheckTime is that for which stallTimer is set, and processorCountTime that of the last reading.
+	stallCheckTime, processorCountTime time.Duration
+	isClosing                          bool
 }
 
 // slot is the state of a detached connection that collecting its event needs.
@@ -89,8 +95,7 @@ func New(start func(func())) (*Poller, error) {
 		return nil, fmt.Errorf("create a poller: %w", err)
 	}
 	p := &Poller{start: start, events: events, processorCount: runtime.GOMAXPROCS(0), meanWaitTime: maxCountedWaitTime}
-	p.stallTimer = time.AfterFunc(time.Hour, p.checkForStall)
-	p.stallTimer.Stop()
+	p.stallTimer = nonblocking.NewTimer(p.checkForStall)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.startRunner()
@@ -209,31 +214,45 @@ func (p *Poller) removeRunner(removed *runner) {
 		for _, idle := range p.idleRunners {
 			idle.pollWaiter.Close()
 		}
+		p.stallTimer.Close()
 		p.timers.close()
 		p.events.close()
 	}
 }
 
+// observeProgress precedes each turn or timer. It requires the mutex.
+func (p *Poller) observeProgress(now time.Duration) {
+	if p.turnTime = now; p.stallCheckTime-now < stallTimeout {
+		p.scheduleStallCheck(now)
+	}
+	if now-p.processorCountTime > processorCountInterval {
+		p.processorCount, p.processorCountTime = runtime.GOMAXPROCS(0), now
+	}
+}
+
 // scheduleStallCheck requires the mutex.
-func (p *Poller) scheduleStallCheck() {
-	if !p.isStallCheckScheduled {
-		p.isStallCheckScheduled = true
-		p.stallTimer.Reset(stallTimeout)
+func (p *Poller) scheduleStallCheck(now time.Duration) {
+	p.stallCheckTime = now + 2*stallTimeout
+	p.stallTimer.Reset(2 * stallTimeout)
+}
+
+// cancelStallCheck requires the mutex.
+func (p *Poller) cancelStallCheck() {
+	if p.stallCheckTime != 0 {
+		p.stallCheckTime = 0
+		p.stallTimer.Stop()
 	}
 }
 
 // checkForStall repeats until the poller is idle, which then costs nothing.
 func (p *Poller) checkForStall() {
-	processorCount := runtime.GOMAXPROCS(0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.processorCount, p.isStallCheckScheduled = processorCount, false
-	hasRecentTurn := ReadClock()-p.turnTime < stallTimeout
-	isWaiting := p.isWaiting.Load()
-	if !hasRecentTurn && p.yieldingCount == 0 && (!isWaiting || p.queue.length > 0) {
-		p.requestRunner(maxRunnersPerProcessor * processorCount)
+	now, isWaiting := ReadClock(), p.isWaiting.Load()
+	if now-p.turnTime >= stallTimeout && p.yieldingCount == 0 && (!isWaiting || p.queue.length > 0) {
+		p.requestRunner(maxRunnersPerProcessor * p.processorCount)
 	}
-	if !p.isClosing && (hasRecentTurn || !isWaiting || p.runnerCount > 1) {
-		p.scheduleStallCheck()
+	if !p.isClosing && (!isWaiting || p.runnerCount > 1) {
+		p.scheduleStallCheck(now)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	maxKernelWaitTime  = time.Millisecond
 	maxCountedWaitTime = 4 * time.Millisecond
 	waitAverageWeight  = 16
+	// The monitor thread takes the processor of a goroutine that was not rescheduled for 10 ms, and then polls every 20 µs.
+	rescheduleInterval = 5 * time.Millisecond
 	// minKernelWaitProcessors keeps a runner, which holds its processor during a system call, from delaying other goroutines.
 	minKernelWaitProcessors = 3
 
@@ -40,7 +42,9 @@ type runner struct {
 	thread     preemptingThread
 	// busyTime is the time of the last wait or yield.
 	busyTime time.Duration
-	isNew    bool
+	// scheduleTime is that of the last rescheduling before a wait in the kernel.
+	scheduleTime time.Duration
+	isNew        bool
 	// hasLeftRuntimePoller is true if no thread may have replaced this one in the runtime's poller.
 	hasLeftRuntimePoller bool
 }
@@ -93,7 +97,8 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 		r.stop()
 		return slot{}, turn{}, false
 	}
-	next, p.turnTime = p.queue.take(), now
+	p.observeProgress(now)
+	next = p.queue.take()
 	state = p.slots[next.fileDescriptor]
 	p.slots[next.fileDescriptor].isQueued = state.isQueued && !next.hasInput
 	if p.queue.getAge(now) > maxQueueAge {
@@ -143,14 +148,17 @@ func (r *runner) collectEvents(now time.Duration) {
 func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 	p := r.poller
 	waitsInKernel := p.meanWaitTime < maxKernelWaitTime && p.processorCount >= minKernelWaitProcessors
-	p.isWaiting.Store(true)
+	if p.isWaiting.Store(true); !waitsInKernel && p.runnerCount == 1 {
+		p.cancelStallCheck()
+	}
 	p.mutex.Unlock()
 	p.timers.setAlarm(p.events)
 	var events []event
 	if waitsInKernel {
-		if r.hasLeftRuntimePoller {
-			// This wakes a successor. Every other socket and timer would otherwise wait for the monitor thread, 10 to 20 ms.
+		// Rescheduling also wakes a successor for the runtime's poller, without which its sockets and timers would wait 10 to 20 ms.
+		if r.hasLeftRuntimePoller || startTime-r.scheduleTime > rescheduleInterval {
 			runtime.Gosched()
+			r.scheduleTime = startTime
 		}
 		r.thread.enable()
 		events = p.events.waitInKernel(&r.buffer)
@@ -162,14 +170,14 @@ func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 	p.mutex.Lock()
 	p.isWaiting.Store(false)
 	p.meanWaitTime += (min(now-startTime, maxCountedWaitTime) - p.meanWaitTime) / waitAverageWeight
-	p.isRunnerRequested, p.collectTime, p.turnTime, r.hasLeftRuntimePoller = false, now, now, !waitsInKernel
+	p.isRunnerRequested, p.collectTime, r.hasLeftRuntimePoller = false, now, !waitsInKernel
 	if now-startTime > collectInterval {
 		r.busyTime = now
 	}
 	for _, ready := range events {
 		p.queueInput(ready, now)
 	}
-	p.scheduleStallCheck()
+	p.observeProgress(now)
 	if p.timers.isDue(now) {
 		p.mutex.Unlock()
 		p.timers.runDue(now)
