@@ -42,6 +42,43 @@ type checkService struct {
 }
 
 func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
+	started, err := s.startCheck(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
+		started.respondLater((*callResponder)(call))
+		return nil, grpcserver.ErrDeferred
+	}
+	return started.wait(ctx)
+}
+
+// CheckAndConvert is Check for the unary handler of another gRPC service, which must return its results. convert builds that response.
+func (s checkService) CheckAndConvert(ctx context.Context, request *tessalyv1.CheckRequest, convert ResultConverter) (any, error) {
+	started, err := s.startCheck(ctx, request)
+	if err != nil {
+		return convert(nil, err), nil
+	}
+	if call := grpcserver.GetCall(ctx); call != nil && !started.isDone {
+		started.respondLater(convertingResponder{call, convert})
+		return nil, grpcserver.ErrDeferred
+	}
+	return convert(started.wait(ctx)), nil
+}
+
+// ResultConverter returns another protocol's response for the result of a check.
+type ResultConverter = func(*tessalyv1.CheckResponse, error) any
+
+type convertingResponder struct {
+	*grpcserver.Call
+	convert ResultConverter
+}
+
+func (r convertingResponder) Respond(response *tessalyv1.CheckResponse, err error) {
+	r.Call.Respond(r.convert(response, err), nil)
+}
+
+func (s checkService) startCheck(ctx context.Context, request *tessalyv1.CheckRequest) (*singleCheck, error) {
 	origin := grpcserver.GetDerivedValue(ctx, func() *checkOrigin {
 		origin := new(checkOrigin)
 		origin.caller = caller{gateway: s.gateway, lastAuthorization: &origin.lastAuthorization}
@@ -55,12 +92,7 @@ func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest
 	if err := s.gateway.admitSingleCheck(ctx); err != nil {
 		return nil, err
 	}
-	started := origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse))
-	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
-		started.respondLater((*callResponder)(call))
-		return nil, grpcserver.ErrDeferred
-	}
-	return started.wait(ctx)
+	return origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse)), nil
 }
 
 // checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.

@@ -28,28 +28,43 @@ func (s *Services) handleEnvoyCheck(_ any, ctx context.Context, receive func(any
 	if err := receive(message); err != nil {
 		return nil, err
 	}
-	var checked *tessalyv1.CheckResponse
 	request, err := parseEnvoyRequest(wireMessage(message.ProtoReflect().GetUnknown()))
-	if err == nil {
-		checked, err = s.Check.Check(ctx, request)
+	convert := func(checked *tessalyv1.CheckResponse, err error) any {
+		return buildEnvoyResponse(request, checked, err)
 	}
+	if err != nil {
+		return convert(nil, err), nil
+	}
+	if checker, mayDefer := s.Check.(convertingChecker); mayDefer {
+		return checker.CheckAndConvert(ctx, request, convert)
+	}
+	return convert(s.Check.Check(ctx, request)), nil
+}
+
+// convertingChecker is a Services.Check whose checks wait without a goroutine.
+type convertingChecker interface {
+	CheckAndConvert(context.Context, *tessalyv1.CheckRequest, func(*tessalyv1.CheckResponse, error) any) (any, error)
+}
+
+func buildEnvoyResponse(request *tessalyv1.CheckRequest, checked *tessalyv1.CheckResponse, err error) any {
 	// No result fails the call, because Envoy with failure_mode_allow admits a request after a failed call.
 	switch {
 	case err != nil && classifyProxyError(err) == http.StatusForbidden:
-		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, err.Error()), nil
+		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, err.Error())
 	case err != nil && classifyProxyError(err) == http.StatusBadRequest:
-		return buildDenial(codes.InvalidArgument, typev3.StatusCode_BadRequest, err.Error()), nil
+		return buildDenial(codes.InvalidArgument, typev3.StatusCode_BadRequest, err.Error())
 	case err != nil:
-		return buildDenial(codes.Unavailable, typev3.StatusCode_ServiceUnavailable, err.Error(), buildHeaderOption("retry-after", "1")), nil
+		return buildDenial(codes.Unavailable, typev3.StatusCode_ServiceUnavailable, err.Error(), buildHeaderOption("retry-after", "1"))
 	case isValid(checked):
+		message := new(emptypb.Empty)
 		message.ProtoReflect().SetUnknown(encodeApproval(checked))
-		return message, nil
+		return message
 	case isRequirementUnmet(checked):
 		challenge := buildHeaderOption("www-authenticate", insufficientScopeChallenge)
-		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, "the token lacks the required scope or audience", challenge), nil
+		return buildDenial(codes.PermissionDenied, typev3.StatusCode_Forbidden, "the token lacks the required scope or audience", challenge)
 	default:
 		challenge := buildHeaderOption("www-authenticate", selectChallenge(request.GetToken()))
-		return buildDenial(codes.Unauthenticated, typev3.StatusCode_Unauthorized, "the token is not valid", challenge), nil
+		return buildDenial(codes.Unauthenticated, typev3.StatusCode_Unauthorized, "the token is not valid", challenge)
 	}
 }
 
