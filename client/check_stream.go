@@ -21,6 +21,8 @@ const (
 	// minBatchSpacing and at most holdTimeout. A message costs both sides as much CPU as about ten checks.
 	batchesPerLatency = 8
 	minBatchSpacing   = 150 * time.Microsecond
+	// At a rate below minChecksPerSpacing no check is held: it would share a message with few others, and often wait for holdTimeout.
+	minChecksPerSpacing = 2
 	// holdTimeout sends a held batch if neither a further check nor an answer does.
 	holdTimeout = time.Millisecond
 )
@@ -36,7 +38,7 @@ type checkBatch struct {
 }
 
 // checkStream sends checks to one gateway. Callers append to the open batch. It is sent at once if the
-// previous batch has been answered, and otherwise a spacing after that one, so batches grow with the
+// previous batch has been answered or the rate is low, and otherwise a spacing after that one, so batches grow with the
 // load. The goroutine that makes a batch due also sends it.
 type checkStream struct {
 	client  *Client
@@ -111,7 +113,7 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || now-s.lastDueTime >= s.computeBatchSpacing() {
+	if isFull || !s.isAwaitingAnswer || !s.shouldHoldBatch(now) {
 		s.markBatchesDue(now)
 	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
 		s.isHoldTimerRunning = true
@@ -120,8 +122,13 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	s.sendAndUnlock()
 }
 
-func (s *checkStream) computeBatchSpacing() time.Duration {
-	return min(max(s.gateway.checkLatency.load()/batchesPerLatency, minBatchSpacing), holdTimeout)
+// shouldHoldBatch reports whether the open batch waits for further checks. It requires s.mutex.
+func (s *checkStream) shouldHoldBatch(now time.Duration) bool {
+	latency := s.gateway.checkLatency.load()
+	spacing := min(max(latency/batchesPerLatency, minBatchSpacing), holdTimeout)
+	// The rate of checks is the unanswered count over the latency.
+	isRateSufficient := time.Duration(s.unansweredCount.Load())*spacing >= minChecksPerSpacing*latency
+	return isRateSufficient && now-s.lastDueTime < spacing
 }
 
 // markBatchesDue lets sendAndUnlock take every batch that exists. It requires s.mutex.

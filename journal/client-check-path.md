@@ -98,3 +98,17 @@ The first version reported every rejection after an unanswered attempt as unknow
 the request ID, so those four reasons now settle the outcome. Rejections by a gateway (authentication, permission, rate
 limit) still do not. An attempt that never had a connection does not count as unanswered; otherwise one stopped
 gateway would turn a plain permission error into an unknown outcome.
+
+## No batches at low rates
+
+A check that followed another within the spacing was held until a further check arrived, or for 1 ms. At a few thousand checks per second the next one is far away, so the hold cost more time
+than the spacing and saved few messages. The client now holds a check only if it expects two per spacing. The unanswered count over the latency gives that rate without a new estimator.
+
+Two alternating runs of 4 s on four shared cores, with one gateway and zones 2 ms apart. That machine cannot rank p99s.
+
+| Checks/s | p50 before, ms | p50 after | Server CPU before, µs per check with idle work | After |
+|---|---|---|---|---|
+| 1,500 | 2.86, 2.90 | 2.56, 2.54 | 531, 554 | 585, 590 |
+| 4,000 | 2.74, 2.62 | 2.69, 2.75 | 244, 234 | 293, 271 |
+
+The gain ends at about 4,000 checks/s, where the cost is 0.17 cores. A kernel timer that ends each hold at the spacing was not built: it costs a system call per batch at every rate.
