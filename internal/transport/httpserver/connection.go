@@ -34,11 +34,9 @@ type connection struct {
 	tlsState      *tls.ConnectionState
 	remoteAddress string
 	watchdog      watchdog
-	// request is set from the arrival of a header until its response has been sent. isHandled is set once its handler has been called.
-	request   *http.Request
-	isHandled bool
-	body      requestBody
-	response  Response
+	// request is set from the arrival of a header, and response from the call of its handler, until the response has been sent.
+	request  *http.Request
+	response *Response
 	// lineEndBytes is the number of line end characters that may still precede the next request.
 	lineEndBytes int
 }
@@ -73,9 +71,6 @@ func (c *connection) takeOver(response http.ResponseWriter, request *http.Reques
 	received, _ := buffered.Peek(buffered.Reader.Buffered())
 	c.unread = slices.Concat(received, c.unread)
 	c.tlsState, c.remoteAddress, c.request = request.TLS, request.RemoteAddr, request.WithContext(c.ctx)
-	if c.response.connection == nil {
-		c.response = Response{connection: c, header: http.Header{}, tasks: make(chan func(), 1)}
-	}
 	c.watchdog.setTimeout(time.Now(), c.server.ReadTimeout)
 	c.watchdog.start(c.socket, c.server.ReadTimeout, c.server.WriteTimeout, c.getIdleTimeout())
 	c.serve()
@@ -100,7 +95,7 @@ func (c *connection) serve() {
 			return
 		case c.socket.Pause():
 			return
-		case c.response.isDeferred:
+		case c.response != nil:
 			if len(c.response.tasks) == 0 {
 				// The socket is attached, or has input that must wait for the response.
 				c.socket.ReleaseRunner()
@@ -131,9 +126,9 @@ func (c *connection) runSteps(task func()) (next step) {
 		switch {
 		case c.request == nil && len(c.unread) > 0:
 			next = c.parseHeader(memory)
-		case c.request == nil || !c.isHandled && len(c.unread) < int(c.request.ContentLength):
+		case c.request == nil || c.response == nil && len(c.unread) < int(c.request.ContentLength):
 			next = c.readInput(memory)
-		case !c.isHandled:
+		case c.response == nil:
 			c.callHandler()
 		case !c.response.isDeferred:
 			next = c.sendResponse(memory)
@@ -190,15 +185,16 @@ func (c *connection) parseHeader(memory *workspace) step {
 }
 
 func (c *connection) callHandler() {
-	request := c.request
-	c.body.Reset(c.unread[:request.ContentLength])
-	request.Body, c.unread, c.isHandled, c.lineEndBytes = &c.body, c.unread[request.ContentLength:], true, 0
+	request, response := c.request, responsePool.Get().(*Response)
+	response.requestBody.Reset(c.unread[:request.ContentLength])
+	response.socket, request.Body = c.socket, &response.requestBody
+	c.response, c.unread, c.lineEndBytes = response, c.unread[request.ContentLength:], 0
 	if request.Method == http.MethodPost {
 		c.lineEndBytes = maxLineEndBytes
 	}
 	c.watchdog.setTimeout(time.Now(), c.server.WriteTimeout)
-	c.server.handler.ServeHTTP(&c.response, request)
-	c.body.Reset(nil)
+	c.server.handler.ServeHTTP(response, request)
+	response.requestBody.Reset(nil)
 }
 
 // sendResponse waits only if the peer does not read, for which the socket attaches itself.
@@ -209,7 +205,8 @@ func (c *connection) sendResponse(memory *workspace) step {
 	isLast := c.response.header.Get("Connection") == "close"
 	memory.output.Reset()
 	c.response.encode(&memory.output, time.Now())
-	c.request, c.isHandled = nil, false
+	c.response.release()
+	c.request, c.response = nil, nil
 	if _, err := c.stream.Write(memory.output.Bytes()); err != nil || isLast || c.server.isClosing.Load() {
 		return stepClose
 	}

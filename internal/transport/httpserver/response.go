@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // Response is the http.ResponseWriter of a request that the poller serves. It is sent when the handler has returned, and Finish has
@@ -15,14 +18,18 @@ import (
 // The handler and its tasks run on a goroutine that other connections need, so they must call ReleaseRunner before they wait.
 // The request's body can be read until the handler returns, and its context never ends.
 type Response struct {
-	connection *connection
+	socket     *poller.Connection
 	header     http.Header
 	statusCode int
 	body       []byte
 	isDeferred bool
 	// tasks holds the posted task.
-	tasks chan func()
+	tasks       chan func()
+	requestBody requestBody
 }
+
+// responsePool keeps the memory of the few requests in progress in the processor's cache, which that of every connection would exceed.
+var responsePool = sync.Pool{New: func() any { return &Response{header: http.Header{}, tasks: make(chan func(), 1)} }}
 
 // Header implements http.ResponseWriter.
 func (r *Response) Header() http.Header { return r.header }
@@ -46,8 +53,10 @@ func (r *Response) Finish() { r.isDeferred = false }
 // Post runs task later in the place of the handler of a deferred response. Any goroutine may call it, but not again before that task has
 // started. It never blocks.
 func (r *Response) Post(task func()) {
+	// r may serve another request once task has run.
+	socket := r.socket
 	r.tasks <- task
-	r.connection.socket.Post(resumeReader)
+	socket.Post(resumeReader)
 }
 
 // resumeReader has nothing to do, because the reader looks for a task whenever it resumes.
@@ -56,11 +65,11 @@ func resumeReader(bool) (isStillReader bool) { return true }
 // ReleaseRunner must precede any wait of the handler. It has no effect on a response of net/http.
 func ReleaseRunner(response http.ResponseWriter) {
 	if inline, isInline := response.(*Response); isInline {
-		inline.connection.socket.ReleaseRunner()
+		inline.socket.ReleaseRunner()
 	}
 }
 
-// encode writes the response as net/http would, and resets it for the next request.
+// encode writes the response as net/http would.
 func (r *Response) encode(output *bytes.Buffer, now time.Time) {
 	statusCode := cmp.Or(r.statusCode, http.StatusOK)
 	if _, hasType := r.header["Content-Type"]; !hasType && len(r.body) > 0 && r.header["Transfer-Encoding"] == nil {
@@ -76,10 +85,12 @@ func (r *Response) encode(output *bytes.Buffer, now time.Time) {
 	_ = r.header.Write(output) // A buffer accepts everything.
 	output.WriteString("\r\n")
 	output.Write(r.body)
+}
 
+func (r *Response) release() {
 	clear(r.header)
-	if r.statusCode, r.body = 0, r.body[:0]; cap(r.body) > maxBodyBytes {
-		r.body = nil
+	if r.socket, r.statusCode, r.body = nil, 0, r.body[:0]; cap(r.body) <= maxBodyBytes {
+		responsePool.Put(r)
 	}
 }
 
