@@ -19,6 +19,7 @@ http:
     - {selector: tessaly.v1.RegistryService.ListFederationRules, get: /v1/federationRules}
     - {selector: tessaly.v1.RegistryService.RevokeFederationRule, post: "/v1/federationRules/{name=**}:revoke", body: "*"}
     - {selector: tessaly.v1.RegistryService.ListTokens, get: /v1/tokens}
+    - {selector: tessaly.v1.RegistryService.SearchTokens, get: "/v1/tokens:search"}
     - selector: tessaly.v1.RegistryService.GetToken
       get: "/v1/tokens/{token_id}"
       additional_bindings: [{post: "/v1/tokens:getImported", body: "*"}]

@@ -64,6 +64,9 @@ type Token struct {
 	ParentID     string
 	// FederationRuleName is set if the record is that of a federation rule, which has no secret.
 	FederationRuleName string
+	// LastUsedTime is zero if no use is on record, and may be 3 minutes early. Every use from UseTrackingStartTime on is on
+	// record, unless that is zero. Only listings set them.
+	LastUsedTime, UseTrackingStartTime time.Time
 	// RevocationSequence increases with each revocation that covers the record, and is zero without one.
 	RevocationSequence uint64
 }
@@ -191,5 +194,6 @@ func convertToken(record *tessalyv1.Token) Token {
 		RevocationsPerMinute: record.RevocationsPerMinute,
 		WriteBytesPerMinute:  record.WriteBytesPerMinute, Imported: record.Imported, RevocationSequence: record.RevocationSequence,
 		ClientSecret: record.ClientSecret, ParentID: record.ParentTokenId, FederationRuleName: record.FederationRuleName,
+		LastUsedTime: convertTime(record.LastUsedTime), UseTrackingStartTime: convertTime(record.UseTrackingStartTime),
 	}
 }

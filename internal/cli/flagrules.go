@@ -13,7 +13,10 @@ import (
 // a default, such as another cluster, every account or an unconditional write.
 
 // positiveFlagNames lists the numeric flags whose zero value means that the flag is absent.
-var positiveFlagNames = []string{"expected-revision", "limit", "revocations-per-minute", "write-bytes-per-minute", "shards", "nodes-per-zone", "voters-per-zone", "ttl", "lifetime"}
+var positiveFlagNames = []string{
+	"expected-revision", "limit", "revocations-per-minute", "write-bytes-per-minute", "shards", "nodes-per-zone", "voters-per-zone", "ttl", "lifetime",
+	"expires-within", "unused-for",
+}
 
 // keyedFlagNames lists the flags that take KEY=VALUE, besides those of type stringToString.
 var keyedFlagNames = []string{"set"}

@@ -263,10 +263,6 @@ func newTokenOutput(record client.Token) tokenOutput {
 	}
 }
 
-func (o tokenOutput) formatCells() []string {
-	return []string{o.TokenID, o.State, formatSeconds(o.CreateTime), formatSeconds(o.ExpireTime), formatList(o.Scopes), o.formatKind()}
-}
-
 // formatKind returns "" for an ordinary token.
 func (o tokenOutput) formatKind() string {
 	switch {
@@ -311,24 +307,5 @@ func newTokenGetCommand(app *application) *cobra.Command {
 	}
 	flags.registerAllowStale(command)
 	flags.registerDocumentOnly(command)
-	return command
-}
-
-func newTokenListCommand(app *application) *cobra.Command {
-	var flags readFlags
-	command := &cobra.Command{
-		Use:     "list ACCOUNT",
-		Short:   "List an account's tokens, without documents",
-		Example: "  tessaly token list payments/prod/ledger",
-		Args:    requireArgument("ACCOUNT"),
-		RunE: func(command *cobra.Command, args []string) error {
-			return app.runWithClient(func(registryClient *client.Client) error {
-				records := registryClient.ListTokens(command.Context(), args[0], flags.buildOptions()...)
-				return printListing(app, &flags, "tokens", []string{"TOKEN_ID", "STATE", "CREATED", "EXPIRES", "SCOPES", "KIND"}, records, newTokenOutput)
-			})
-		},
-	}
-	flags.registerLimit(command)
-	flags.registerAllowStale(command)
 	return command
 }

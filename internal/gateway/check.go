@@ -95,8 +95,12 @@ func (c *check) Read() freshness.Dependencies {
 	dependencies := c.shard.index.Lookup(&c.id, &record, &c.storage)
 	c.decide(&record, c.response)
 	c.limits = record.Limits
+	if c.response.GetResult() != tessalyv1.CheckResult_CHECK_RESULT_VALID {
+		return dependencies
+	}
+	c.gateway.uses.Record(&c.id)
 	// Without an access, the token is the caller's own, and the response is not sent.
-	if c.access != nil && c.response.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_VALID {
+	if c.access != nil {
 		text := c.id.EncodeText()
 		c.response.TokenId = c.storage.CopyText(text[:])
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/gateway/workload"
 	"github.com/tessaly/registry/internal/gateway/write"
+	"github.com/tessaly/registry/internal/lastuse"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
@@ -82,6 +83,7 @@ type Gateway struct {
 	admission admission
 	writer    *write.Writer
 	workloads *workload.Service
+	uses      *lastuse.Tracker
 	prober    prober
 
 	metrics      *metrics
@@ -115,7 +117,7 @@ func New(options Options) *Gateway {
 	gateway.metrics = newMetrics(gateway)
 	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
 	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
-	gateway.writer = gateway.newWriter()
+	gateway.writer, gateway.uses = gateway.newWriter(), gateway.newUseTracker()
 	gateway.workloads = workload.NewService(workloadState{gateway}, options.Topology, options.Logger)
 	gateway.publishHealth(false)
 	return gateway
@@ -163,6 +165,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	loaders.Go(func() { g.prober.run(ctx) })
 	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
+	loaders.Go(func() { g.uses.Run(ctx) })
 	loaders.Go(func() { g.runEviction(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {

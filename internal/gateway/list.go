@@ -161,7 +161,7 @@ func (s registryService) ListTokens(ctx context.Context, request *tessalyv1.List
 		if count == int(listing.pageSize) || count < len(tokens) || result.GetTruncated() {
 			response.NextPageToken = listing.encodePageToken(tokens[count-1].GetTokenId())
 		}
-		return response, nil
+		return response, s.gateway.addLastUses(ctx, response.GetTokens())
 	})
 }
 

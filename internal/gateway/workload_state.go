@@ -85,7 +85,12 @@ func (s workloadState) Write(ctx context.Context, principal *nodepb.Principal, o
 	if err != nil {
 		return nil, err
 	}
-	return begun.WriteOne(ctx, operation)
+	result, err := begun.WriteOne(ctx, operation)
+	// No check accepts a client secret or a federation rule, so this is its only use.
+	if parentID, parseErr := token.ParseID(operation.GetIssueToken().GetParentTokenId()); err == nil && parseErr == nil {
+		s.gateway.uses.Record(&parentID)
+	}
+	return result, err
 }
 
 func (s workloadState) ReadTime() time.Time {

@@ -15,6 +15,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
+	"github.com/tessaly/registry/internal/lastuse"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
@@ -74,7 +75,8 @@ func (n *node) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	nodeServer, publicServer := n.newNodeServer(), n.newPublicServer()
+	lastUses := n.newLastUseService()
+	nodeServer, publicServer := n.newNodeServer(lastUses), n.newPublicServer()
 	drainer := newDrainer(func() bool { return len(n.listServingProblems()) == 0 }, publicServer, baseHTTPServer)
 	httpServer, err := n.addHTTPPoller(baseHTTPServer)
 	if err != nil {
@@ -92,6 +94,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	storage.tasks.Go(func() { n.monitor.Run(storage.ctx) })
 	if n.store != nil {
 		storage.start("store", n.runStore)
+		storage.tasks.Go(func() { lastUses.Run(storage.ctx) })
 		storage.start("store", func(context.Context) error { return addDiskAdvice(n.store.WaitForStop()) })
 	}
 	front.start("placement", n.placement.Run)
@@ -168,7 +171,7 @@ func waitForClose(closed <-chan struct{}, timeout time.Duration) {
 	}
 }
 
-func (n *node) newNodeServer() *transport.NodeServer {
+func (n *node) newNodeServer(lastUses *lastuse.Service) *transport.NodeServer {
 	server := transport.NewNodeServer(n.credentials)
 	server.RequireFormatLevel(n.topology)
 	n.pool.Multiplexer().RegisterService(server)
@@ -177,6 +180,7 @@ func (n *node) newNodeServer() *transport.NodeServer {
 	nodepb.RegisterNodeStatusServiceServer(server, &nodeStatusService{node: n})
 	if n.store != nil {
 		n.store.RegisterServices(server)
+		nodepb.RegisterLastUseServiceServer(server, lastUses)
 	}
 	return server
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/lastuse"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store"
 )
@@ -32,6 +34,12 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) runStore(ctx context.Context) error { return addDiskAdvice(n.store.Run(ctx)) }
+
+func (n *node) newLastUseService() *lastuse.Service {
+	return lastuse.NewService(lastuse.ServiceOptions{
+		FS: vfs.Default, Directory: n.directory.locate("last-use"), StoreID: n.self.StoreId, Topology: n.topology, ReadTime: n.clock.Now, Logger: n.logger,
+	})
+}
 
 // addDiskAdvice tells the operator what to do about a damaged or full disk.
 func addDiskAdvice(err error) error {

@@ -761,6 +761,7 @@ type ReadRequest struct {
 	//	*ReadRequest_GetToken
 	//	*ReadRequest_ListAccounts
 	//	*ReadRequest_ListTokens
+	//	*ReadRequest_SearchTokens
 	Query isReadRequest_Query `protobuf_oneof:"query"`
 	// The bytes that the gateway has reserved for the response. Zero is unlimited.
 	MaxResponseSize uint64 `protobuf:"varint,10,opt,name=max_response_size,json=maxResponseSize,proto3" json:"max_response_size,omitempty"`
@@ -880,6 +881,15 @@ func (x *ReadRequest) GetListTokens() *ListTokensQuery {
 	return nil
 }
 
+func (x *ReadRequest) GetSearchTokens() *SearchTokensQuery {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_SearchTokens); ok {
+			return x.SearchTokens
+		}
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetMaxResponseSize() uint64 {
 	if x != nil {
 		return x.MaxResponseSize
@@ -921,6 +931,11 @@ type ReadRequest_ListTokens struct {
 	ListTokens *ListTokensQuery `protobuf:"bytes,9,opt,name=list_tokens,json=listTokens,proto3,oneof"`
 }
 
+type ReadRequest_SearchTokens struct {
+	// Requires format level 5.
+	SearchTokens *SearchTokensQuery `protobuf:"bytes,20,opt,name=search_tokens,json=searchTokens,proto3,oneof"`
+}
+
 func (*ReadRequest_GetAccount) isReadRequest_Query() {}
 
 func (*ReadRequest_GetToken) isReadRequest_Query() {}
@@ -928,6 +943,8 @@ func (*ReadRequest_GetToken) isReadRequest_Query() {}
 func (*ReadRequest_ListAccounts) isReadRequest_Query() {}
 
 func (*ReadRequest_ListTokens) isReadRequest_Query() {}
+
+func (*ReadRequest_SearchTokens) isReadRequest_Query() {}
 
 // ListAccountsQuery selects the first limit accounts in [start, end). An empty end is unbounded.
 type ListAccountsQuery struct {
@@ -1060,6 +1077,118 @@ func (x *ListTokensQuery) GetLimit() uint32 {
 	return 0
 }
 
+// SearchTokensQuery selects tokens of the accounts in [start, end), in the order of their row keys.
+type SearchTokensQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Set if the range is that of one account, which must then exist.
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// The resume_key of the previous response, or empty.
+	AfterKey       []byte   `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	Limit          uint32   `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	MaxScannedRows uint32   `protobuf:"varint,6,opt,name=max_scanned_rows,json=maxScannedRows,proto3" json:"max_scanned_rows,omitempty"`
+	Scopes         []string `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// Unix nanoseconds. Zero selects any time.
+	LatestExpireTime int64 `protobuf:"fixed64,8,opt,name=latest_expire_time,json=latestExpireTime,proto3" json:"latest_expire_time,omitempty"`
+	LatestCreateTime int64 `protobuf:"fixed64,9,opt,name=latest_create_time,json=latestCreateTime,proto3" json:"latest_create_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SearchTokensQuery) Reset() {
+	*x = SearchTokensQuery{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTokensQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTokensQuery) ProtoMessage() {}
+
+func (x *SearchTokensQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTokensQuery.ProtoReflect.Descriptor instead.
+func (*SearchTokensQuery) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SearchTokensQuery) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SearchTokensQuery) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SearchTokensQuery) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *SearchTokensQuery) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
+func (x *SearchTokensQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SearchTokensQuery) GetMaxScannedRows() uint32 {
+	if x != nil {
+		return x.MaxScannedRows
+	}
+	return 0
+}
+
+func (x *SearchTokensQuery) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *SearchTokensQuery) GetLatestExpireTime() int64 {
+	if x != nil {
+		return x.LatestExpireTime
+	}
+	return 0
+}
+
+func (x *SearchTokensQuery) GetLatestCreateTime() int64 {
+	if x != nil {
+		return x.LatestCreateTime
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence of the state that was read.
@@ -1072,6 +1201,9 @@ type ReadResponse struct {
 	RequiredSize uint64 `protobuf:"varint,5,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
 	// max_list_size has ended the listing, so further records may follow.
 	Truncated bool `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// For search_tokens: the last row that was read unless the range has ended, and the number of rows read.
+	ResumeKey       []byte `protobuf:"bytes,20,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	ScannedRowCount uint32 `protobuf:"varint,21,opt,name=scanned_row_count,json=scannedRowCount,proto3" json:"scanned_row_count,omitempty"`
 	// Confirms ListAccountsQuery.include_documents, which an earlier release ignores.
 	IncludesDocuments bool `protobuf:"varint,7,opt,name=includes_documents,json=includesDocuments,proto3" json:"includes_documents,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1080,7 +1212,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1224,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1237,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetSequence() uint64 {
@@ -1150,6 +1282,20 @@ func (x *ReadResponse) GetTruncated() bool {
 	return false
 }
 
+func (x *ReadResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetScannedRowCount() uint32 {
+	if x != nil {
+		return x.ScannedRowCount
+	}
+	return 0
+}
+
 func (x *ReadResponse) GetIncludesDocuments() bool {
 	if x != nil {
 		return x.IncludesDocuments
@@ -1167,7 +1313,7 @@ type FindRequestIDRequest struct {
 
 func (x *FindRequestIDRequest) Reset() {
 	*x = FindRequestIDRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1325,7 @@ func (x *FindRequestIDRequest) String() string {
 func (*FindRequestIDRequest) ProtoMessage() {}
 
 func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1338,7 @@ func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestIDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindRequestIDRequest) GetShards() []uint32 {
@@ -1221,7 +1367,7 @@ type RequestLookup struct {
 
 func (x *RequestLookup) Reset() {
 	*x = RequestLookup{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1379,7 @@ func (x *RequestLookup) String() string {
 func (*RequestLookup) ProtoMessage() {}
 
 func (x *RequestLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1392,7 @@ func (x *RequestLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
 func (*RequestLookup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestLookup) GetPrincipalName() string {
@@ -1284,7 +1430,7 @@ type FindRequestIDResponse struct {
 
 func (x *FindRequestIDResponse) Reset() {
 	*x = FindRequestIDResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1442,7 @@ func (x *FindRequestIDResponse) String() string {
 func (*FindRequestIDResponse) ProtoMessage() {}
 
 func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1455,7 @@ func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestIDResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindRequestIDResponse) GetReused() []bool {
@@ -1353,7 +1499,7 @@ type CompleteRevocationRequest struct {
 
 func (x *CompleteRevocationRequest) Reset() {
 	*x = CompleteRevocationRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1511,7 @@ func (x *CompleteRevocationRequest) String() string {
 func (*CompleteRevocationRequest) ProtoMessage() {}
 
 func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1524,7 @@ func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompleteRevocationRequest) GetShard() uint32 {
@@ -1438,7 +1584,7 @@ type CompleteRevocationResponse struct {
 
 func (x *CompleteRevocationResponse) Reset() {
 	*x = CompleteRevocationResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1596,7 @@ func (x *CompleteRevocationResponse) String() string {
 func (*CompleteRevocationResponse) ProtoMessage() {}
 
 func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1609,7 @@ func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationResponse.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 type ChargeRevocationsRequest struct {
@@ -1479,7 +1625,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1637,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1650,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -1545,7 +1691,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1703,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1716,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -1597,7 +1743,7 @@ type ReportDebtsRequest struct {
 
 func (x *ReportDebtsRequest) Reset() {
 	*x = ReportDebtsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1755,7 @@ func (x *ReportDebtsRequest) String() string {
 func (*ReportDebtsRequest) ProtoMessage() {}
 
 func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1768,7 @@ func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
 func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
@@ -1670,7 +1816,7 @@ type ChargeCounters struct {
 
 func (x *ChargeCounters) Reset() {
 	*x = ChargeCounters{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1828,7 @@ func (x *ChargeCounters) String() string {
 func (*ChargeCounters) ProtoMessage() {}
 
 func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1841,7 @@ func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeCounters.ProtoReflect.Descriptor instead.
 func (*ChargeCounters) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChargeCounters) GetSeconds() map[uint64]float64 {
@@ -1713,7 +1859,7 @@ type ReportDebtsResponse struct {
 
 func (x *ReportDebtsResponse) Reset() {
 	*x = ReportDebtsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1871,7 @@ func (x *ReportDebtsResponse) String() string {
 func (*ReportDebtsResponse) ProtoMessage() {}
 
 func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1884,7 @@ func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
 func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 type ReportIndexUsageRequest struct {
@@ -1754,7 +1900,7 @@ type ReportIndexUsageRequest struct {
 
 func (x *ReportIndexUsageRequest) Reset() {
 	*x = ReportIndexUsageRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1912,7 @@ func (x *ReportIndexUsageRequest) String() string {
 func (*ReportIndexUsageRequest) ProtoMessage() {}
 
 func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1925,7 @@ func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
@@ -1813,7 +1959,7 @@ type ReportIndexUsageResponse struct {
 
 func (x *ReportIndexUsageResponse) Reset() {
 	*x = ReportIndexUsageResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1971,7 @@ func (x *ReportIndexUsageResponse) String() string {
 func (*ReportIndexUsageResponse) ProtoMessage() {}
 
 func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1984,7 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
@@ -1860,7 +2006,7 @@ type FindPositionRequest struct {
 
 func (x *FindPositionRequest) Reset() {
 	*x = FindPositionRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2018,7 @@ func (x *FindPositionRequest) String() string {
 func (*FindPositionRequest) ProtoMessage() {}
 
 func (x *FindPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2031,7 @@ func (x *FindPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindPositionRequest) GetShard() uint32 {
@@ -1921,7 +2067,7 @@ type FindPositionResponse struct {
 
 func (x *FindPositionResponse) Reset() {
 	*x = FindPositionResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2079,7 @@ func (x *FindPositionResponse) String() string {
 func (*FindPositionResponse) ProtoMessage() {}
 
 func (x *FindPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2092,7 @@ func (x *FindPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindPositionResponse) GetFound() bool {
@@ -1974,7 +2120,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2132,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2145,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -2033,7 +2179,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2191,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2204,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -2122,7 +2268,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2280,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2293,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -2236,7 +2382,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2394,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2407,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -2325,7 +2471,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2483,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2496,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -2384,7 +2530,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2542,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2555,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -2461,7 +2607,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2619,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2632,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -2577,7 +2723,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2735,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2748,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -2651,7 +2797,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2809,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2822,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2714,7 +2860,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2872,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2885,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2788,7 +2934,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2946,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2959,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -2850,7 +2996,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3008,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3021,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -2940,7 +3086,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3098,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3111,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -3016,7 +3162,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3174,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3187,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -3124,7 +3270,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3282,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3295,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -3169,7 +3315,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3327,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3340,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -3227,7 +3373,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3385,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3398,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -3366,7 +3512,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vstatus_code\x18\x03 \x01(\rR\n" +
 	"statusCode\x12%\n" +
 	"\x0estatus_message\x18\x04 \x01(\tR\rstatusMessage\x122\n" +
-	"\x05offer\x18\x05 \x01(\v2\x1c.tessaly.node.v1.CommitOfferR\x05offer\"\x82\x04\n" +
+	"\x05offer\x18\x05 \x01(\v2\x1c.tessaly.node.v1.CommitOfferR\x05offer\"\xcd\x04\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12)\n" +
@@ -3378,7 +3524,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\tget_token\x18\a \x01(\tH\x00R\bgetToken\x12I\n" +
 	"\rlist_accounts\x18\b \x01(\v2\".tessaly.node.v1.ListAccountsQueryH\x00R\flistAccounts\x12C\n" +
 	"\vlist_tokens\x18\t \x01(\v2 .tessaly.node.v1.ListTokensQueryH\x00R\n" +
-	"listTokens\x12*\n" +
+	"listTokens\x12I\n" +
+	"\rsearch_tokens\x18\x14 \x01(\v2\".tessaly.node.v1.SearchTokensQueryH\x00R\fsearchTokens\x12*\n" +
 	"\x11max_response_size\x18\n" +
 	" \x01(\x04R\x0fmaxResponseSize\x12\"\n" +
 	"\rmax_list_size\x18\v \x01(\x04R\vmaxListSize\x12%\n" +
@@ -3392,14 +3539,27 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0fListTokensQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12$\n" +
 	"\x0eafter_token_id\x18\x02 \x01(\tR\fafterTokenId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa1\x02\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa6\x02\n" +
+	"\x11SearchTokensQuery\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1b\n" +
+	"\tafter_key\x18\x04 \x01(\fR\bafterKey\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
+	"\x10max_scanned_rows\x18\x06 \x01(\rR\x0emaxScannedRows\x12\x16\n" +
+	"\x06scopes\x18\a \x03(\tR\x06scopes\x12,\n" +
+	"\x12latest_expire_time\x18\b \x01(\x10R\x10latestExpireTime\x12,\n" +
+	"\x12latest_create_time\x18\t \x01(\x10R\x10latestCreateTime\"\xec\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.tessaly.v1.ErrorR\x05error\x12/\n" +
 	"\baccounts\x18\x03 \x03(\v2\x13.tessaly.v1.AccountR\baccounts\x12)\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12#\n" +
 	"\rrequired_size\x18\x05 \x01(\x04R\frequiredSize\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\x12-\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x14 \x01(\fR\tresumeKey\x12*\n" +
+	"\x11scanned_row_count\x18\x15 \x01(\rR\x0fscannedRowCount\x12-\n" +
 	"\x12includes_documents\x18\a \x01(\bR\x11includesDocuments\"n\n" +
 	"\x14FindRequestIDRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x128\n" +
@@ -3616,7 +3776,7 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
@@ -3630,132 +3790,134 @@ var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*ReadRequest)(nil),                 // 9: tessaly.node.v1.ReadRequest
 	(*ListAccountsQuery)(nil),           // 10: tessaly.node.v1.ListAccountsQuery
 	(*ListTokensQuery)(nil),             // 11: tessaly.node.v1.ListTokensQuery
-	(*ReadResponse)(nil),                // 12: tessaly.node.v1.ReadResponse
-	(*FindRequestIDRequest)(nil),        // 13: tessaly.node.v1.FindRequestIDRequest
-	(*RequestLookup)(nil),               // 14: tessaly.node.v1.RequestLookup
-	(*FindRequestIDResponse)(nil),       // 15: tessaly.node.v1.FindRequestIDResponse
-	(*CompleteRevocationRequest)(nil),   // 16: tessaly.node.v1.CompleteRevocationRequest
-	(*CompleteRevocationResponse)(nil),  // 17: tessaly.node.v1.CompleteRevocationResponse
-	(*ChargeRevocationsRequest)(nil),    // 18: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil),   // 19: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),          // 20: tessaly.node.v1.ReportDebtsRequest
-	(*ChargeCounters)(nil),              // 21: tessaly.node.v1.ChargeCounters
-	(*ReportDebtsResponse)(nil),         // 22: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),     // 23: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),    // 24: tessaly.node.v1.ReportIndexUsageResponse
-	(*FindPositionRequest)(nil),         // 25: tessaly.node.v1.FindPositionRequest
-	(*FindPositionResponse)(nil),        // 26: tessaly.node.v1.FindPositionResponse
-	(*SnapshotRequest)(nil),             // 27: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),               // 28: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),               // 29: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                    // 30: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),             // 31: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),            // 32: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                  // 33: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),                // 34: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),             // 35: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),                // 36: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),                 // 37: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),              // 38: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                  // 39: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),                 // 40: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),             // 41: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),              // 42: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                       // 43: tessaly.node.v1.Grant
-	nil,                                 // 44: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	nil,                                 // 45: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	nil,                                 // 46: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 48: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 49: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 50: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 51: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 52: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 53: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 54: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 55: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 56: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 57: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 58: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 59: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 60: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 61: tessaly.logentry.v1.Mutation
+	(*SearchTokensQuery)(nil),           // 12: tessaly.node.v1.SearchTokensQuery
+	(*ReadResponse)(nil),                // 13: tessaly.node.v1.ReadResponse
+	(*FindRequestIDRequest)(nil),        // 14: tessaly.node.v1.FindRequestIDRequest
+	(*RequestLookup)(nil),               // 15: tessaly.node.v1.RequestLookup
+	(*FindRequestIDResponse)(nil),       // 16: tessaly.node.v1.FindRequestIDResponse
+	(*CompleteRevocationRequest)(nil),   // 17: tessaly.node.v1.CompleteRevocationRequest
+	(*CompleteRevocationResponse)(nil),  // 18: tessaly.node.v1.CompleteRevocationResponse
+	(*ChargeRevocationsRequest)(nil),    // 19: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil),   // 20: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),          // 21: tessaly.node.v1.ReportDebtsRequest
+	(*ChargeCounters)(nil),              // 22: tessaly.node.v1.ChargeCounters
+	(*ReportDebtsResponse)(nil),         // 23: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),     // 24: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),    // 25: tessaly.node.v1.ReportIndexUsageResponse
+	(*FindPositionRequest)(nil),         // 26: tessaly.node.v1.FindPositionRequest
+	(*FindPositionResponse)(nil),        // 27: tessaly.node.v1.FindPositionResponse
+	(*SnapshotRequest)(nil),             // 28: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 29: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 30: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 31: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 32: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 33: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 34: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 35: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 36: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 37: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 38: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 39: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 40: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 41: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 42: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 43: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 44: tessaly.node.v1.Grant
+	nil,                                 // 45: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	nil,                                 // 46: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 48: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 49: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 50: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 51: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 52: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 53: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 54: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 55: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 56: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 57: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 58: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 59: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 60: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 61: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 62: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	53, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	54, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
 	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	54, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	55, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
 	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
 	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
 	8,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	54, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	55, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
 	6,  // 8: tessaly.node.v1.WriteReply.offer:type_name -> tessaly.node.v1.CommitOffer
 	0,  // 9: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
 	10, // 10: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
 	11, // 11: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	55, // 12: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	56, // 13: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	57, // 14: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	14, // 15: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	44, // 16: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	45, // 17: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	0,  // 18: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	55, // 19: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	46, // 20: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	47, // 21: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	48, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	49, // 23: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	50, // 24: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	51, // 25: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	58, // 26: tessaly.node.v1.FindPositionResponse.position:type_name -> tessaly.logentry.v1.Position
-	58, // 27: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	59, // 28: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	60, // 29: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	37, // 30: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	34, // 31: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	35, // 32: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	36, // 33: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	30, // 34: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	33, // 35: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	52, // 36: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	39, // 37: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	40, // 38: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	43, // 39: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	42, // 40: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	61, // 41: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	21, // 42: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	21, // 43: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 44: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 45: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 46: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	9,  // 47: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	13, // 48: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	16, // 49: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	18, // 50: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	20, // 51: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	23, // 52: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	27, // 53: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	25, // 54: tessaly.node.v1.ShardService.FindPosition:input_type -> tessaly.node.v1.FindPositionRequest
-	29, // 55: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	31, // 56: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 57: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	7,  // 58: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	12, // 59: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	15, // 60: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	17, // 61: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	19, // 62: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	22, // 63: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	24, // 64: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	28, // 65: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	26, // 66: tessaly.node.v1.ShardService.FindPosition:output_type -> tessaly.node.v1.FindPositionResponse
-	38, // 67: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	32, // 68: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	57, // [57:69] is the sub-list for method output_type
-	45, // [45:57] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 12: tessaly.node.v1.ReadRequest.search_tokens:type_name -> tessaly.node.v1.SearchTokensQuery
+	56, // 13: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	57, // 14: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	58, // 15: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	15, // 16: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
+	45, // 17: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	46, // 18: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	0,  // 19: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	56, // 20: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	47, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	48, // 22: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	49, // 23: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	50, // 24: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	51, // 25: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	52, // 26: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	59, // 27: tessaly.node.v1.FindPositionResponse.position:type_name -> tessaly.logentry.v1.Position
+	59, // 28: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	60, // 29: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	61, // 30: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	38, // 31: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	35, // 32: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	36, // 33: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	37, // 34: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	31, // 35: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	34, // 36: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	53, // 37: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	40, // 38: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	41, // 39: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	44, // 40: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	43, // 41: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	62, // 42: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	22, // 43: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	22, // 44: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	2,  // 45: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 46: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	4,  // 47: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	9,  // 48: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	14, // 49: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	17, // 50: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	19, // 51: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	21, // 52: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	24, // 53: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	28, // 54: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	26, // 55: tessaly.node.v1.ShardService.FindPosition:input_type -> tessaly.node.v1.FindPositionRequest
+	30, // 56: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	32, // 57: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	3,  // 58: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	7,  // 59: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	13, // 60: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	16, // 61: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	18, // 62: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	20, // 63: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	23, // 64: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	25, // 65: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	29, // 66: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	27, // 67: tessaly.node.v1.ShardService.FindPosition:output_type -> tessaly.node.v1.FindPositionResponse
+	39, // 68: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	33, // 69: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	58, // [58:70] is the sub-list for method output_type
+	46, // [46:58] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3768,6 +3930,7 @@ func file_internal_nodepb_shard_proto_init() {
 		(*ReadRequest_GetToken)(nil),
 		(*ReadRequest_ListAccounts)(nil),
 		(*ReadRequest_ListTokens)(nil),
+		(*ReadRequest_SearchTokens)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3775,7 +3938,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,7 @@ var vaultServices = []string{
 // gatewayServices are the services on the node listener that a gateway certificate may call.
 var gatewayServices = []string{
 	nodepb.ShardService_ServiceDesc.ServiceName, nodepb.MembershipService_ServiceDesc.ServiceName, nodepb.NodeStatusService_ServiceDesc.ServiceName,
+	nodepb.LastUseService_ServiceDesc.ServiceName,
 }
 
 // NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing services, gateway

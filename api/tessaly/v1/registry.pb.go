@@ -454,8 +454,13 @@ type Token struct {
 	ParentTokenId string `protobuf:"bytes,21,opt,name=parent_token_id,json=parentTokenId,proto3" json:"parent_token_id,omitempty"`
 	// Set if the record is that of a federation rule, which has no secret.
 	FederationRuleName string `protobuf:"bytes,22,opt,name=federation_rule_name,json=federationRuleName,proto3" json:"federation_rule_name,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The remaining fields are set only in listings. The last use is a valid check, or a call that the token authenticated, and
+	// may be 3 minutes early. The field is absent if no use is on record.
+	LastUsedTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=last_used_time,json=lastUsedTime,proto3" json:"last_used_time,omitempty"`
+	// Every use from this time on is on record. If it is absent, or after create_time, a missing last use is unknown.
+	UseTrackingStartTime *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=use_tracking_start_time,json=useTrackingStartTime,proto3" json:"use_tracking_start_time,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -612,6 +617,20 @@ func (x *Token) GetFederationRuleName() string {
 		return x.FederationRuleName
 	}
 	return ""
+}
+
+func (x *Token) GetLastUsedTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastUsedTime
+	}
+	return nil
+}
+
+func (x *Token) GetUseTrackingStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UseTrackingStartTime
+	}
+	return nil
 }
 
 // FederationRule lets the holder of a matching JWT obtain tokens of one account at POST /oauth2/token. It is immutable.
@@ -3435,17 +3454,125 @@ func (x *ListTokensRequest) GetAllowStale() bool {
 	return false
 }
 
-type ListTokensResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+// SearchTokensRequest selects the tokens of existing accounts that match every field that is set.
+type SearchTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One account, which must exist, or a range. Neither selects every account that the caller may read.
+	Account string    `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Range   *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// The token's effective scopes include all of these.
+	Scopes []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// The token has not expired, and does so within this time.
+	ExpiresWithin *durationpb.Duration `protobuf:"bytes,4,opt,name=expires_within,json=expiresWithin,proto3" json:"expires_within,omitempty"`
+	// The token is at least this old, and is known not to have been used for this long.
+	UnusedFor *durationpb.Duration `protobuf:"bytes,5,opt,name=unused_for,json=unusedFor,proto3" json:"unused_for,omitempty"`
+	// As in ListAccountsRequest.
+	PageSize      int32  `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	AllowStale    bool   `protobuf:"varint,8,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SearchTokensRequest) Reset() {
+	*x = SearchTokensRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTokensRequest) ProtoMessage() {}
+
+func (x *SearchTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTokensRequest.ProtoReflect.Descriptor instead.
+func (*SearchTokensRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *SearchTokensRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *SearchTokensRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SearchTokensRequest) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *SearchTokensRequest) GetExpiresWithin() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresWithin
+	}
+	return nil
+}
+
+func (x *SearchTokensRequest) GetUnusedFor() *durationpb.Duration {
+	if x != nil {
+		return x.UnusedFor
+	}
+	return nil
+}
+
+func (x *SearchTokensRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *SearchTokensRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *SearchTokensRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The tokens that unused_for has left out of this page only because their use is unknown.
+	UnknownUseCount uint32 `protobuf:"varint,3,opt,name=unknown_use_count,json=unknownUseCount,proto3" json:"unknown_use_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3584,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3597,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3485,6 +3612,13 @@ func (x *ListTokensResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListTokensResponse) GetUnknownUseCount() uint32 {
+	if x != nil {
+		return x.UnknownUseCount
+	}
+	return 0
 }
 
 var File_api_tessaly_v1_registry_proto protoreflect.FileDescriptor
@@ -3511,7 +3645,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"updateTime\x12\x1a\n" +
 	"\bdisabled\x18\t \x01(\bR\bdisabled\x12/\n" +
 	"\x13revocation_sequence\x18\n" +
-	" \x01(\x04R\x12revocationSequence\"\xe9\x05\n" +
+	" \x01(\x04R\x12revocationSequence\"\xfe\x06\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1f\n" +
@@ -3534,7 +3668,9 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18\x0f \x01(\x04R\x12revocationSequence\x12#\n" +
 	"\rclient_secret\x18\x14 \x01(\bR\fclientSecret\x12&\n" +
 	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId\x120\n" +
-	"\x14federation_rule_name\x18\x16 \x01(\tR\x12federationRuleName\"\x8b\x02\n" +
+	"\x14federation_rule_name\x18\x16 \x01(\tR\x12federationRuleName\x12@\n" +
+	"\x0elast_used_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\flastUsedTime\x12Q\n" +
+	"\x17use_tracking_start_time\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\x14useTrackingStartTime\"\x8b\x02\n" +
 	"\x0eFederationRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
@@ -3786,10 +3922,23 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1f\n" +
 	"\vallow_stale\x18\x04 \x01(\bR\n" +
-	"allowStale\"g\n" +
+	"allowStale\"\xcc\x02\n" +
+	"\x13SearchTokensRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12*\n" +
+	"\x05range\x18\x02 \x01(\v2\x14.tessaly.v1.KeyRangeR\x05range\x12\x16\n" +
+	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12@\n" +
+	"\x0eexpires_within\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\rexpiresWithin\x128\n" +
+	"\n" +
+	"unused_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tunusedFor\x12\x1b\n" +
+	"\tpage_size\x18\x06 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12\x1f\n" +
+	"\vallow_stale\x18\b \x01(\bR\n" +
+	"allowStale\"\x93\x01\n" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.tessaly.v1.TokenR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*\xe6\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12*\n" +
+	"\x11unknown_use_count\x18\x03 \x01(\rR\x0funknownUseCount*\xe6\x03\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dERROR_REASON_INVALID_ARGUMENT\x10\x01\x12 \n" +
@@ -3821,7 +3970,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x17IMPORT_OUTCOME_EXISTING\x10\x02\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_REVOKED\x10\x03\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_EXPIRED\x10\x04\x12\x1a\n" +
-	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xf7\f\n" +
+	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xc8\r\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
 	"\rUpdateAccount\x12 .tessaly.v1.UpdateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
@@ -3844,7 +3993,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\fListAccounts\x12\x1f.tessaly.v1.ListAccountsRequest\x1a .tessaly.v1.ListAccountsResponse\x12:\n" +
 	"\bGetToken\x12\x1b.tessaly.v1.GetTokenRequest\x1a\x11.tessaly.v1.Token\x12K\n" +
 	"\n" +
-	"ListTokens\x12\x1d.tessaly.v1.ListTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12X\n" +
+	"ListTokens\x12\x1d.tessaly.v1.ListTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12O\n" +
+	"\fSearchTokens\x12\x1f.tessaly.v1.SearchTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12X\n" +
 	"\x14CreateFederationRule\x12'.tessaly.v1.CreateFederationRuleRequest\x1a\x17.tessaly.v1.WriteResult\x12f\n" +
 	"\x13ListFederationRules\x12&.tessaly.v1.ListFederationRulesRequest\x1a'.tessaly.v1.ListFederationRulesResponse\x12X\n" +
 	"\x14RevokeFederationRule\x12'.tessaly.v1.RevokeFederationRuleRequest\x1a\x17.tessaly.v1.WriteResultB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
@@ -3862,7 +4012,7 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(ErrorReason)(0),                    // 0: tessaly.v1.ErrorReason
 	(RecordState)(0),                    // 1: tessaly.v1.RecordState
@@ -3908,107 +4058,115 @@ var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(*ListAccountsResponse)(nil),        // 41: tessaly.v1.ListAccountsResponse
 	(*GetTokenRequest)(nil),             // 42: tessaly.v1.GetTokenRequest
 	(*ListTokensRequest)(nil),           // 43: tessaly.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),          // 44: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),       // 45: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 46: google.protobuf.Duration
+	(*SearchTokensRequest)(nil),         // 44: tessaly.v1.SearchTokensRequest
+	(*ListTokensResponse)(nil),          // 45: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 47: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	45, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	45, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	46, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	46, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	45, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	45, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	46, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
-	7,  // 8: tessaly.v1.FederationRule.claims:type_name -> tessaly.v1.ClaimCondition
-	6,  // 9: tessaly.v1.CreateFederationRuleRequest.rule:type_name -> tessaly.v1.FederationRule
-	12, // 10: tessaly.v1.ListFederationRulesResponse.rules:type_name -> tessaly.v1.FederationRuleRecord
-	6,  // 11: tessaly.v1.FederationRuleRecord.rule:type_name -> tessaly.v1.FederationRule
-	1,  // 12: tessaly.v1.FederationRuleRecord.state:type_name -> tessaly.v1.RecordState
-	45, // 13: tessaly.v1.FederationRuleRecord.create_time:type_name -> google.protobuf.Timestamp
-	13, // 14: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	46, // 15: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	13, // 16: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
-	6,  // 17: tessaly.v1.IssueTokenRequest.federation_rule:type_name -> tessaly.v1.FederationRule
-	46, // 18: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	45, // 19: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
-	3,  // 20: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
-	2,  // 21: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	30, // 22: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
-	45, // 23: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	13, // 24: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
-	26, // 25: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	25, // 26: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	26, // 27: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	14, // 28: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	15, // 29: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	16, // 30: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	17, // 31: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	18, // 32: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	19, // 33: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	20, // 34: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	21, // 35: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	22, // 36: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	23, // 37: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	24, // 38: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	29, // 39: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	31, // 40: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	34, // 41: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	31, // 42: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	36, // 43: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	25, // 44: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	25, // 45: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	38, // 46: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
-	4,  // 47: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	5,  // 48: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	14, // 49: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	15, // 50: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	16, // 51: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	17, // 52: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	18, // 53: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	19, // 54: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	20, // 55: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	21, // 56: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	22, // 57: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	23, // 58: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	24, // 59: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	32, // 60: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	27, // 61: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	33, // 62: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	39, // 63: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	40, // 64: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	42, // 65: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	43, // 66: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	8,  // 67: tessaly.v1.RegistryService.CreateFederationRule:input_type -> tessaly.v1.CreateFederationRuleRequest
-	10, // 68: tessaly.v1.RegistryService.ListFederationRules:input_type -> tessaly.v1.ListFederationRulesRequest
-	9,  // 69: tessaly.v1.RegistryService.RevokeFederationRule:input_type -> tessaly.v1.RevokeFederationRuleRequest
-	25, // 70: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	25, // 71: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	25, // 72: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	25, // 73: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	25, // 74: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	25, // 75: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	25, // 76: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	25, // 77: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	25, // 78: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	25, // 79: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	25, // 80: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	37, // 81: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	28, // 82: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	35, // 83: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 84: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	41, // 85: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 86: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	44, // 87: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	25, // 88: tessaly.v1.RegistryService.CreateFederationRule:output_type -> tessaly.v1.WriteResult
-	11, // 89: tessaly.v1.RegistryService.ListFederationRules:output_type -> tessaly.v1.ListFederationRulesResponse
-	25, // 90: tessaly.v1.RegistryService.RevokeFederationRule:output_type -> tessaly.v1.WriteResult
-	70, // [70:91] is the sub-list for method output_type
-	49, // [49:70] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	46, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	46, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	47, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
+	46, // 8: tessaly.v1.Token.last_used_time:type_name -> google.protobuf.Timestamp
+	46, // 9: tessaly.v1.Token.use_tracking_start_time:type_name -> google.protobuf.Timestamp
+	7,  // 10: tessaly.v1.FederationRule.claims:type_name -> tessaly.v1.ClaimCondition
+	6,  // 11: tessaly.v1.CreateFederationRuleRequest.rule:type_name -> tessaly.v1.FederationRule
+	12, // 12: tessaly.v1.ListFederationRulesResponse.rules:type_name -> tessaly.v1.FederationRuleRecord
+	6,  // 13: tessaly.v1.FederationRuleRecord.rule:type_name -> tessaly.v1.FederationRule
+	1,  // 14: tessaly.v1.FederationRuleRecord.state:type_name -> tessaly.v1.RecordState
+	46, // 15: tessaly.v1.FederationRuleRecord.create_time:type_name -> google.protobuf.Timestamp
+	13, // 16: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
+	47, // 17: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	13, // 18: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
+	6,  // 19: tessaly.v1.IssueTokenRequest.federation_rule:type_name -> tessaly.v1.FederationRule
+	47, // 20: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	46, // 21: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 22: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
+	2,  // 23: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
+	30, // 24: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	46, // 25: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	13, // 26: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
+	26, // 27: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	25, // 28: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	26, // 29: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	14, // 30: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	15, // 31: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	16, // 32: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	17, // 33: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	18, // 34: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	19, // 35: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	20, // 36: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	21, // 37: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	22, // 38: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	23, // 39: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	24, // 40: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	29, // 41: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	31, // 42: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	34, // 43: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	31, // 44: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	36, // 45: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	25, // 46: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	25, // 47: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	38, // 48: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	4,  // 49: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
+	38, // 50: tessaly.v1.SearchTokensRequest.range:type_name -> tessaly.v1.KeyRange
+	47, // 51: tessaly.v1.SearchTokensRequest.expires_within:type_name -> google.protobuf.Duration
+	47, // 52: tessaly.v1.SearchTokensRequest.unused_for:type_name -> google.protobuf.Duration
+	5,  // 53: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
+	14, // 54: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	15, // 55: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	16, // 56: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	17, // 57: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	18, // 58: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	19, // 59: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	20, // 60: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	21, // 61: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	22, // 62: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	23, // 63: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	24, // 64: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	32, // 65: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	27, // 66: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	33, // 67: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	39, // 68: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	40, // 69: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	42, // 70: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	43, // 71: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	44, // 72: tessaly.v1.RegistryService.SearchTokens:input_type -> tessaly.v1.SearchTokensRequest
+	8,  // 73: tessaly.v1.RegistryService.CreateFederationRule:input_type -> tessaly.v1.CreateFederationRuleRequest
+	10, // 74: tessaly.v1.RegistryService.ListFederationRules:input_type -> tessaly.v1.ListFederationRulesRequest
+	9,  // 75: tessaly.v1.RegistryService.RevokeFederationRule:input_type -> tessaly.v1.RevokeFederationRuleRequest
+	25, // 76: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	25, // 77: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	25, // 78: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	25, // 79: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	25, // 80: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	25, // 81: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	25, // 82: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	25, // 83: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	25, // 84: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	25, // 85: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	25, // 86: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	37, // 87: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	28, // 88: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	35, // 89: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 90: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	41, // 91: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 92: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	45, // 93: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	45, // 94: tessaly.v1.RegistryService.SearchTokens:output_type -> tessaly.v1.ListTokensResponse
+	25, // 95: tessaly.v1.RegistryService.CreateFederationRule:output_type -> tessaly.v1.WriteResult
+	11, // 96: tessaly.v1.RegistryService.ListFederationRules:output_type -> tessaly.v1.ListFederationRulesResponse
+	25, // 97: tessaly.v1.RegistryService.RevokeFederationRule:output_type -> tessaly.v1.WriteResult
+	76, // [76:98] is the sub-list for method output_type
+	54, // [54:76] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_registry_proto_init() }
@@ -4042,7 +4200,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	RegistryService_ListAccounts_FullMethodName         = "/tessaly.v1.RegistryService/ListAccounts"
 	RegistryService_GetToken_FullMethodName             = "/tessaly.v1.RegistryService/GetToken"
 	RegistryService_ListTokens_FullMethodName           = "/tessaly.v1.RegistryService/ListTokens"
+	RegistryService_SearchTokens_FullMethodName         = "/tessaly.v1.RegistryService/SearchTokens"
 	RegistryService_CreateFederationRule_FullMethodName = "/tessaly.v1.RegistryService/CreateFederationRule"
 	RegistryService_ListFederationRules_FullMethodName  = "/tessaly.v1.RegistryService/ListFederationRules"
 	RegistryService_RevokeFederationRule_FullMethodName = "/tessaly.v1.RegistryService/RevokeFederationRule"
@@ -88,6 +89,9 @@ type RegistryServiceClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	GetToken(ctx context.Context, in *GetTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	// SearchTokens lists the matching tokens of many accounts, one shard after another. A call reads a bounded number of
+	// records, so a page can be empty before the last.
+	SearchTokens(ctx context.Context, in *SearchTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
 	CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// ListFederationRules omits the rules that were revoked by name or ID.
@@ -287,6 +291,16 @@ func (c *registryServiceClient) ListTokens(ctx context.Context, in *ListTokensRe
 	return out, nil
 }
 
+func (c *registryServiceClient) SearchTokens(ctx context.Context, in *SearchTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTokensResponse)
+	err := c.cc.Invoke(ctx, RegistryService_SearchTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *registryServiceClient) CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
@@ -363,6 +377,9 @@ type RegistryServiceServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	GetToken(context.Context, *GetTokenRequest) (*Token, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	// SearchTokens lists the matching tokens of many accounts, one shard after another. A call reads a bounded number of
+	// records, so a page can be empty before the last.
+	SearchTokens(context.Context, *SearchTokensRequest) (*ListTokensResponse, error)
 	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
 	CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error)
 	// ListFederationRules omits the rules that were revoked by name or ID.
@@ -432,6 +449,9 @@ func (UnimplementedRegistryServiceServer) GetToken(context.Context, *GetTokenReq
 }
 func (UnimplementedRegistryServiceServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedRegistryServiceServer) SearchTokens(context.Context, *SearchTokensRequest) (*ListTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchTokens not implemented")
 }
 func (UnimplementedRegistryServiceServer) CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateFederationRule not implemented")
@@ -776,6 +796,24 @@ func _RegistryService_ListTokens_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RegistryService_SearchTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).SearchTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_SearchTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).SearchTokens(ctx, req.(*SearchTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RegistryService_CreateFederationRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateFederationRuleRequest)
 	if err := dec(in); err != nil {
@@ -904,6 +942,10 @@ var RegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTokens",
 			Handler:    _RegistryService_ListTokens_Handler,
+		},
+		{
+			MethodName: "SearchTokens",
+			Handler:    _RegistryService_SearchTokens_Handler,
 		},
 		{
 			MethodName: "CreateFederationRule",

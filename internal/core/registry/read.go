@@ -49,6 +49,8 @@ func Read(reader Reader, request *nodepb.ReadRequest) (*nodepb.ReadResponse, err
 		refusal = r.listAccounts(query.ListAccounts)
 	case *nodepb.ReadRequest_ListTokens:
 		refusal = r.listTokens(query.ListTokens)
+	case *nodepb.ReadRequest_SearchTokens:
+		refusal = r.searchTokens(query.SearchTokens)
 	default:
 		refusal = newArgumentError("read: no query is set")
 	}

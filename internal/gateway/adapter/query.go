@@ -21,12 +21,14 @@ type queryParameters struct {
 
 // parametersByRoute covers the routes of api/http.yaml that take query parameters. A final slash stands for a path parameter.
 var parametersByRoute = map[string]queryParameters{
-	"GET /v1/accounts":     listParameters(new(tessalyv1.ListAccountsRequest), ""),
-	"GET /v1/accounts/":    listParameters(new(tessalyv1.GetAccountRequest), "name"),
-	"DELETE /v1/accounts/": listParameters(new(tessalyv1.DeleteAccountRequest), "name"),
-	"GET /v1/tokens":       listParameters(new(tessalyv1.ListTokensRequest), ""),
-	"GET /v1/tokens/":      listParameters(new(tessalyv1.GetTokenRequest), "token_id"),
-	"DELETE /v1/tokens/":   listParameters(new(tessalyv1.DeleteTokenRequest), "token_id"),
+	"GET /v1/accounts":        listParameters(new(tessalyv1.ListAccountsRequest), ""),
+	"GET /v1/accounts/":       listParameters(new(tessalyv1.GetAccountRequest), "name"),
+	"DELETE /v1/accounts/":    listParameters(new(tessalyv1.DeleteAccountRequest), "name"),
+	"GET /v1/tokens":          listParameters(new(tessalyv1.ListTokensRequest), ""),
+	"GET /v1/tokens:search":   listParameters(new(tessalyv1.SearchTokensRequest), ""),
+	"GET /v1/federationRules": listParameters(new(tessalyv1.ListFederationRulesRequest), ""),
+	"GET /v1/tokens/":         listParameters(new(tessalyv1.GetTokenRequest), "token_id"),
+	"DELETE /v1/tokens/":      listParameters(new(tessalyv1.DeleteTokenRequest), "token_id"),
 }
 
 // listParameters returns the paths of the request's scalar fields, except for pathField.
@@ -88,7 +90,7 @@ func validateQuery(request *http.Request) error {
 		if index < 0 {
 			return newArgumentError("unknown query parameter %.40q, expected one of %v", name, accepted.names)
 		}
-		if len(values[name]) > 1 || name != accepted.names[index] && values.Has(accepted.names[index]) {
+		if len(values[name]) > 1 && !accepted.fields[index].IsList() || name != accepted.names[index] && values.Has(accepted.names[index]) {
 			return newArgumentError("query parameter %s is repeated, expected one value", accepted.names[index])
 		}
 		if field := accepted.fields[index]; isRestrictingField(field) && isZeroParameter(field, values.Get(name)) {

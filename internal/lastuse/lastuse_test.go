@@ -1,0 +1,152 @@
+package lastuse
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
+)
+
+// fixture has one shard on three stores. A store without a service is down.
+type fixture struct {
+	testing.TB
+	now      time.Time
+	topology *topology.Cache
+	disks    map[uint64]vfs.FS
+	services map[uint64]*Service
+	tracker  *Tracker
+}
+
+type localClient struct{ *Service }
+
+func (c localClient) ReportUses(ctx context.Context, request *nodepb.UsesRequest, _ ...grpc.CallOption) (*nodepb.UsesResponse, error) {
+	return c.Service.ReportUses(ctx, request)
+}
+
+func (c localClient) ReadUses(ctx context.Context, request *nodepb.UsesRequest, _ ...grpc.CallOption) (*nodepb.UsesResponse, error) {
+	return c.Service.ReadUses(ctx, request)
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t, now: time.Unix(1_800_000_000, 0), topology: topology.NewCache(), disks: map[uint64]vfs.FS{}, services: map[uint64]*Service{}}
+	require.NoError(t, f.topology.Update(&nodepb.Topology{
+		Version: 1, ShardCount: 1, Nodes: []*nodepb.Node{{Name: "a", FormatLevel: logentry.FormatLevel}}, Shards: []*nodepb.GroupPlacement{{StoreIds: []uint64{1, 2, 3}}},
+	}))
+	f.tracker = NewTracker(TrackerOptions{Topology: f.topology, ReadTime: f.readTime, DialStore: func(storeID uint64) (nodepb.LastUseServiceClient, error) {
+		if f.services[storeID] == nil {
+			return nil, errors.New("down")
+		}
+		return localClient{f.services[storeID]}, nil
+	}})
+	f.startStores(1, 2, 3)
+	return f
+}
+
+func (f *fixture) readTime() time.Time { return f.now }
+
+func (f *fixture) startStores(storeIDs ...uint64) {
+	for _, storeID := range storeIDs {
+		if f.disks[storeID] == nil {
+			f.disks[storeID] = vfs.NewMem()
+		}
+		f.services[storeID] = NewService(ServiceOptions{FS: f.disks[storeID], Directory: "uses", ReadTime: f.readTime, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(f, f.services[storeID].maintainTable(0, true))
+	}
+}
+
+func (f *fixture) generateID(lifetime time.Duration) token.ID {
+	_, id := token.Generate(0, token.ExpiryAt(f.now.Add(lifetime)))
+	return id
+}
+
+func (f *fixture) useToken(id token.ID) {
+	f.tracker.Record(&id)
+	f.tracker.reportUses(f.Context())
+}
+
+func (f *fixture) readUse(id token.ID) Use { return f.tracker.ReadUses(f.Context(), []token.ID{id})[0] }
+
+func TestLastUseIsWithinTheResolution(t *testing.T) {
+	f := newFixture(t)
+	id, times := f.generateID(24*time.Hour), map[time.Time]bool{}
+	require.Equal(t, Use{TrackedSince: f.now.Add(-startMargin)}, f.readUse(id))
+	for range 10 * Resolution / time.Second {
+		f.now = f.now.Add(time.Second)
+		f.useToken(id)
+		require.Less(t, f.now.Sub(f.readUse(id).LastTime), Resolution)
+		times[f.readUse(id).LastTime] = true
+	}
+	require.LessOrEqual(t, len(times), 11)
+}
+
+func TestUseSurvivesAnOutageAndARestart(t *testing.T) {
+	f := newFixture(t)
+	id, expected := f.generateID(time.Hour), Use{LastTime: f.now, TrackedSince: f.now.Add(-startMargin)}
+	f.services[2], f.services[3] = nil, nil
+	f.useToken(id)
+	require.Equal(t, Use{LastTime: f.now}, f.readUse(id))
+
+	f.now = f.now.Add(time.Minute)
+	f.startStores(2)
+	f.tracker.reportUses(t.Context())
+	require.Empty(t, f.tracker.pending)
+	f.services[1] = nil
+	f.startStores(2, 3)
+	require.Equal(t, expected, f.readUse(id))
+}
+
+func TestTrackingStartsAgainOnceAMajorityHasLostItsFiles(t *testing.T) {
+	f := newFixture(t)
+	id, firstStart := f.generateID(time.Hour), f.now.Add(-startMargin)
+	f.now = f.now.Add(time.Minute)
+	require.NoError(t, f.services[1].maintainTable(0, false))
+	f.startStores(1)
+	require.Equal(t, firstStart, f.readUse(id).TrackedSince)
+	f.disks[2] = nil
+	f.startStores(2)
+	require.Equal(t, f.now.Add(-startMargin), f.readUse(id).TrackedSince)
+}
+
+func TestFileStaysBoundedUnderShortLivedTokens(t *testing.T) {
+	f := newFixture(t)
+	kept := f.generateID(1000 * time.Hour)
+	f.useToken(kept)
+	for range 8 {
+		for range minRewriteCount / 2 {
+			f.tracker.Record(new(f.generateID(time.Minute)))
+		}
+		f.tracker.reportUses(t.Context())
+		f.now = f.now.Add(2 * expiryMargin)
+		require.NoError(t, f.services[1].maintainTable(0, true))
+	}
+	file, err := f.disks[1].Stat("uses/0")
+	require.NoError(t, err)
+	require.LessOrEqual(t, file.Size(), int64(minRewriteCount*recordSize))
+	f.services[2], f.services[3] = nil, nil
+	f.startStores(1)
+	require.False(t, f.readUse(kept).LastTime.IsZero())
+}
+
+// BenchmarkUse includes the report to three stores, without the network.
+func BenchmarkUse(b *testing.B) {
+	f := newFixture(b)
+	ids := make([]token.ID, 1<<20)
+	for index := range ids {
+		ids[index] = f.generateID(time.Hour)
+	}
+	for index := 0; b.Loop(); index++ {
+		if f.tracker.Record(&ids[index%len(ids)]); index%400_000 == 0 {
+			f.tracker.reportUses(b.Context())
+		}
+	}
+}
