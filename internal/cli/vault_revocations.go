@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -97,54 +95,58 @@ func writeRevocationList(ctx context.Context, app *application, request *vaultv1
 	if err != nil {
 		return newUsageError("--output: %w", err)
 	}
-	output := bufio.NewWriter(file)
-	err = result.copyPages(ctx, app, request, json.NewEncoder(output))
-	if err = errors.Join(err, output.Flush(), file.Close()); err != nil {
+	if err = errors.Join(result.copyPages(ctx, app, request, file), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
 }
 
-// copyPages reads each shard from the copy that is newest for it. Copy then names the one that was read last.
-func (r *revocationListOutput) copyPages(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, encoder *json.Encoder) error {
-	progress := newCountProgress(app, "listed", "records")
-	for shardCount, selectedCopy := uint32(1), r.Copy; request.GetShard() < shardCount; {
-		if len(request.GetPageToken()) == 0 {
-			r.Copy = selectedCopy
-		}
-		answer, err := queryNewestCopy(ctx, app, r.Copy, func(ctx context.Context, audit vaultv1.AuditServiceClient) (*vaultv1.RevocationPage, error) {
-			return audit.ListRevocations(ctx, request)
-		})
-		if err != nil {
-			return err
-		}
-		page := answer.value
-		r.Copy, r.HasGap, shardCount = answer.copyName, r.HasGap || page.GetHasGap(), page.GetShardCount()
-		if through := page.GetArchivedThrough().AsTime(); time.Time(r.ArchivedThrough).IsZero() || through.Before(time.Time(r.ArchivedThrough)) {
-			r.ArchivedThrough = timestamp(through)
-		}
-		for _, record := range page.GetRecords() {
-			if err := encoder.Encode(r.countRecord(record)); err != nil {
-				return err
-			}
-		}
-		if request.PageToken = page.GetNextPageToken(); len(request.GetPageToken()) == 0 {
-			request.Shard++
-		}
-		progress.reportCount(r.AccountCount + r.TokenCount)
+// copyPages writes the shards in order, and reads several at once. Copy then names the copy of the last one.
+func (r *revocationListOutput) copyPages(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	progress, pager := newCountProgress(app, "listed", "records"), revocationPager{app: app, request: request, copyName: r.Copy}
+	first := pager.selectCopy(ctx, 0)
+	if first.err != nil {
+		return first.err
 	}
-	return nil
+	var started []<-chan encodedRevocationPage
+	for shard := range first.value.GetShardCount() {
+		for next := uint32(len(started)); next < min(shard+maxParallelRevocationShards, first.value.GetShardCount()); next++ {
+			started = append(started, pager.startShard(ctx, next))
+		}
+		for page := range started[shard] {
+			if page.err == nil {
+				_, page.err = output.Write(page.lines)
+			}
+			if page.err != nil {
+				return page.err
+			}
+			r.countPage(page.copyName, page.value)
+			progress.reportCount(r.AccountCount + r.TokenCount)
+		}
+	}
+	return ctx.Err()
 }
 
-func (r *revocationListOutput) countRecord(record *vaultv1.RevokedRecord) revokedLine {
-	switch {
-	case record.GetSkipReason() != "":
-		r.SkippedCounts[record.GetSkipReason()]++
-	case record.GetTokenId() == "":
-		r.AccountCount++
-	default:
-		r.TokenCount++
+func (r *revocationListOutput) countPage(copyName string, page *vaultv1.RevocationPage) {
+	r.Copy, r.HasGap = copyName, r.HasGap || page.GetHasGap()
+	if through := page.GetArchivedThrough().AsTime(); time.Time(r.ArchivedThrough).IsZero() || through.Before(time.Time(r.ArchivedThrough)) {
+		r.ArchivedThrough = timestamp(through)
 	}
+	for _, record := range page.GetRecords() {
+		switch {
+		case record.GetSkipReason() != "":
+			r.SkippedCounts[record.GetSkipReason()]++
+		case record.GetTokenId() == "":
+			r.AccountCount++
+		default:
+			r.TokenCount++
+		}
+	}
+}
+
+func convertRevokedRecord(record *vaultv1.RevokedRecord) revokedLine {
 	return revokedLine{
 		RevokeTime: convertTimestamp(record.GetRevokeTime()).String(), Operation: record.GetOperation(), Account: record.GetAccount(),
 		AccountUID: formatUID(record.GetAccountUid()), TokenID: record.GetTokenId(), SkipReason: record.GetSkipReason(),

@@ -35,29 +35,54 @@ func (r *Reader) ScanKindHistories(ctx context.Context, kind logentry.Kind, afte
 	return r.scanHistories(ctx, start, logentry.PrefixEnd(start), after)
 }
 
+// ScanKindWrites is ScanKindHistories for the commit times in [start, end]. It yields at least the rows that entries of those times
+// wrote, and of their histories at least those writes. It reads only the index files of that interval.
+func (r *Reader) ScanKindWrites(ctx context.Context, kind logentry.Kind, start, end int64, after []byte) iter.Seq2[RowHistory, error] {
+	return NewScan(func(emit func(RowHistory) error) error {
+		ranges, err := r.findEntryRanges(ctx, r.GetState(), start, end)
+		if err != nil || len(ranges) == 0 {
+			return err
+		}
+		prefix := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
+		keys := keyRange{start: prefix, end: logentry.PrefixEnd(prefix)}
+		return r.emitHistories(ctx, keys, sequenceRange{ranges[0].first, ranges[len(ranges)-1].last}, after, emit)
+	})
+}
+
 // ScanRecordHistories yields the account and token rows of names in the order of ScanState, after a position that may be empty.
 func (r *Reader) ScanRecordHistories(ctx context.Context, names NameRange, after []byte) iter.Seq2[RowHistory, error] {
 	start, end := r.encodeNameBounds(tableAccountVersions, names)
 	return r.scanHistories(ctx, start, end, after)
 }
 
-// scanHistories omits documents.
 func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) iter.Seq2[RowHistory, error] {
-	if next := logentry.PrefixEnd(after); bytes.Compare(next, start) > 0 {
-		start = next
-	}
 	return NewScan(func(emit func(RowHistory) error) error {
-		if bytes.Compare(start, end) >= 0 {
+		return r.emitHistories(ctx, keyRange{start: start, end: end}, allSequences, after, emit)
+	})
+}
+
+// emitHistories omits documents, and may omit the versions outside sequences.
+func (r *Reader) emitHistories(ctx context.Context, keys keyRange, sequences sequenceRange, after []byte, emit func(RowHistory) error) error {
+	if next := logentry.PrefixEnd(after); bytes.Compare(next, keys.start) > 0 {
+		keys.start = next
+	}
+	if bytes.Compare(keys.start, keys.end) >= 0 {
+		return nil
+	}
+	state := r.GetState()
+	view, err := r.openView(ctx, state, keys, sequences)
+	if err != nil {
+		return err
+	}
+	c := &cursor{iterator: view, end: keys.end}
+	defer c.close()
+	return c.visitRows(ctx, nil, func(c *cursor, _ []snapshot) error {
+		key, _ := decodeRowPrefix(c.row)
+		if logentry.IsDocument(logentry.KindOf(key)) {
 			return nil
 		}
-		state := r.GetState()
-		return r.scanRows(ctx, keyRange{start: start, end: end}, nil, func(c *cursor, _ []snapshot) error {
-			key, _ := decodeRowPrefix(c.row)
-			if logentry.IsDocument(logentry.KindOf(key)) {
-				return nil
-			}
-			return emit(RowHistory{Position: bytes.Clone(c.row), Key: key, Versions: NewScan(func(emit func(*Version) error) error { return c.readHistory(state, emit) })})
-		})
+		versions := NewScan(func(emit func(*Version) error) error { return c.readHistory(state, emit) })
+		return emit(RowHistory{Position: bytes.Clone(c.row), Key: key, Versions: versions})
 	})
 }
 

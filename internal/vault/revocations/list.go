@@ -10,6 +10,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -22,10 +23,6 @@ import (
 )
 
 const (
-	// A page of revocations ends at either limit. With one more record it stays below the 4 MiB that a client accepts.
-	maxRevocationPageBytes = 2 << 20
-	maxRevocationPageRows  = 100_000
-
 	// The first byte of a page token is its phase, and the rest a history.RowHistory.Position.
 	phaseNames     = 1
 	phaseIDs       = 2
@@ -43,8 +40,6 @@ const (
 	skipUnknownWriter     = "unknown_writer"
 	skipLostWrite         = "lost_write"
 )
-
-var errPageFull = errors.New("the page is full")
 
 // IsRecoverySource reports whether principal is a vault copy or a store, which write the revocations that they send after a recovery.
 func IsRecoverySource(principal string) bool {
@@ -64,16 +59,20 @@ type revocationLister struct {
 	request *vaultv1.ListRevocationsRequest
 	// archivedSequence is the head from before any row was read.
 	archivedSequence uint64
-	// byKey has the result of readRevocations for every revocation of a name or prefix.
-	byKey map[string][]revocationVersion
-	// ranges holds the names that the listed ones among them cover.
+	// getPrefixRevocations returns the result of readRevocations for every revoked prefix.
+	getPrefixRevocations func() (map[string][]revocationVersion, error)
+	// ranges holds the names that the listed revocations of names and prefixes cover.
 	ranges []registry.NameRange
-	// replayedAccounts is the result of replayAccounts for replayedName.
-	replayedName     string
-	replayedAccounts []*trustedAccount
+	// names maps an account name to a function that returns its *nameHistory.
+	names sync.Map
+	pages *pageBuilder
+}
 
-	page                *vaultv1.RevocationPage
-	byteCount, rowCount int
+// nameHistory is what the records of one account name share.
+type nameHistory struct {
+	// revocations and tokenRevocations are the results of readRevocations for the account and for all of its tokens.
+	revocations, tokenRevocations []revocationVersion
+	accounts                      []*trustedAccount
 }
 
 type revocationVersion struct {
@@ -84,11 +83,12 @@ type revocationVersion struct {
 
 // ListPage returns the page of one shard that follows the request's page_token.
 func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
-	l := &revocationLister{shard: shard, request: request, archivedSequence: shard.GetHead().GetSequence(), byKey: map[string][]revocationVersion{}}
-	l.page = &vaultv1.RevocationPage{HasGap: l.hasGap()}
+	l := &revocationLister{shard: shard, request: request, archivedSequence: shard.GetHead().GetSequence()}
+	page := &vaultv1.RevocationPage{HasGap: l.hasGap()}
 	if commitTime := shard.GetHead().GetCommitTime(); commitTime != 0 {
-		l.page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
+		page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
 	}
+	l.pages = &pageBuilder{page: page}
 	phase, after := byte(phaseNames), request.GetPageToken()
 	if len(after) > 0 {
 		phase, after = after[0], after[1:]
@@ -103,10 +103,13 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRe
 	if err == nil {
 		err = l.listByWildcard(ctx, after)
 	}
+	if err == nil {
+		err = l.pages.readPendingRows(ctx)
+	}
 	if errors.Is(err, errPageFull) {
 		err = nil
 	}
-	return l.page, err
+	return page, err
 }
 
 func (l *revocationLister) hasGap() bool {
@@ -130,20 +133,36 @@ func (l *revocationLister) isSuspect(version *history.Version) bool {
 		!commitTime.Before(l.request.GetStartTime().AsTime()) && !commitTime.After(l.request.GetEndTime().AsTime())
 }
 
+// scanWrites yields at least the rows of a kind that were written in the interval.
+func (l *revocationLister) scanWrites(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[history.RowHistory, error] {
+	// Sub saturates, and UnixNano overflows.
+	start, end := l.request.GetStartTime().AsTime().Sub(time.Unix(0, 0)), l.request.GetEndTime().AsTime().Sub(time.Unix(0, 0))
+	return l.shard.ScanKindWrites(ctx, kind, max(int64(start), 0), int64(end), after)
+}
+
+// findListedVersion returns the newest version for which isSuspect holds, or nil.
+func (l *revocationLister) findListedVersion(row history.RowHistory) (listed *history.Version, err error) {
+	for version, err := range row.Versions {
+		if err != nil || l.isSuspect(version) {
+			return version, err
+		}
+	}
+	return listed, nil
+}
+
 func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 	for _, kind := range []logentry.Kind{logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation} {
-		for row, err := range l.shard.ScanKindHistories(ctx, kind, nil) {
+		for row, err := range l.scanWrites(ctx, kind, nil) {
+			var listed *history.Version
+			if err == nil {
+				listed, err = l.findListedVersion(row)
+			}
 			if err != nil {
 				return err
-			}
-			key := string(row.Key)
-			if l.byKey[key], err = l.readRevocations(row.Versions); err != nil {
-				return err
-			}
-			if !slices.ContainsFunc(l.byKey[key], func(revocation revocationVersion) bool { return l.isSuspect(revocation.Version) }) {
+			} else if listed == nil {
 				continue
 			}
-			names := registry.PrefixRange(key[1:])
+			names := registry.PrefixRange(string(row.Key[1:]))
 			if kind != logentry.KindPrefixRevocation {
 				names.End = names.Start + "\x00"
 			}
@@ -151,7 +170,37 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 		}
 	}
 	slices.SortFunc(l.ranges, func(a, b registry.NameRange) int { return cmp.Compare(a.Start, b.Start) })
+	l.getPrefixRevocations = sync.OnceValues(func() (map[string][]revocationVersion, error) { return l.readPrefixRevocations(ctx) })
 	return nil
+}
+
+func (l *revocationLister) readPrefixRevocations(ctx context.Context) (map[string][]revocationVersion, error) {
+	byPrefix := map[string][]revocationVersion{}
+	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindPrefixRevocation, nil) {
+		if err == nil {
+			byPrefix[string(row.Key[1:])], err = l.readRevocations(row.Versions)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return byPrefix, nil
+}
+
+// getNameHistory reads each name once for a page.
+func (l *revocationLister) getNameHistory(ctx context.Context, name string) (*nameHistory, error) {
+	read, _ := l.names.LoadOrStore(name, sync.OnceValues(func() (result *nameHistory, err error) {
+		result = new(nameHistory)
+		result.revocations, err = l.readRevocations(l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountRevocation, name)))
+		if err == nil {
+			result.tokenRevocations, err = l.readRevocations(l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountTokensRevocation, name)))
+		}
+		if err == nil {
+			result.accounts, err = l.replayAccounts(ctx, name, result.revocations)
+		}
+		return result, err
+	}))
+	return read.(func() (*nameHistory, error))()
 }
 
 // readRevocations returns the listed versions in their order, and then the one of the others that covers most, and those
@@ -191,24 +240,16 @@ func (l *revocationLister) isDuplicate(candidate, original *history.Version) boo
 		candidateRow.GetSequence() == originalRow.GetSequence() && candidateRow.GetCommitTime() == originalRow.GetCommitTime()
 }
 
-// finishRow ends the page after a row, if it is full.
-func (l *revocationLister) finishRow(phase byte, position []byte) error {
-	if l.rowCount++; l.rowCount < maxRevocationPageRows && l.byteCount < maxRevocationPageBytes {
-		return nil
-	}
-	l.page.NextPageToken = append([]byte{phase}, position...)
-	return errPageFull
-}
-
 // listByName continues each range after the last row of the one before, so that overlapping ranges list no record twice.
 func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
 	for _, names := range l.ranges {
 		for row, err := range l.shard.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
+			var read recordReader
 			if err == nil {
-				err = l.addCoveredRecord(ctx, row.Key)
+				read, err = l.prepareCoveredRecord(row)
 			}
 			if after = row.Position; err == nil {
-				err = l.finishRow(phaseNames, after)
+				err = l.pages.addRow(ctx, phaseNames, after, read)
 			}
 			if err != nil {
 				return err
@@ -218,28 +259,33 @@ func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
 	return nil
 }
 
-func (l *revocationLister) addCoveredRecord(ctx context.Context, key []byte) error {
-	if logentry.KindOf(key) == logentry.KindAccount {
-		parsed, err := logentry.ParseKey(key)
-		if err != nil {
-			return err
+func (l *revocationLister) prepareCoveredRecord(row history.RowHistory) (read recordReader, err error) {
+	if logentry.KindOf(row.Key) == logentry.KindAccount {
+		parsed, err := logentry.ParseKey(row.Key)
+		return func(ctx context.Context) (*vaultv1.RevokedRecord, error) {
+			return l.readAccount(ctx, string(parsed.Name))
+		}, err
+	}
+	for newest, err := range row.Versions {
+		if err != nil || !newest.Deleted {
+			return func(ctx context.Context) (*vaultv1.RevokedRecord, error) { return l.readToken(ctx, newest, phaseNames) }, err
 		}
-		return l.addAccount(ctx, string(parsed.Name))
 	}
-	newest, err := l.shard.FindNewestValue(ctx, key)
-	if newest == nil {
-		return err
-	}
-	return l.addToken(ctx, newest, phaseNames)
+	return read, nil
 }
 
 func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
-	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenRevocation, after) {
+	for row, err := range l.scanWrites(ctx, logentry.KindTokenRevocation, after) {
+		var revocation *history.Version
 		if err == nil {
-			err = l.addNewestListedID(ctx, row)
+			revocation, err = l.findListedVersion(row)
+		}
+		var read recordReader
+		if revocation != nil {
+			read = func(ctx context.Context) (*vaultv1.RevokedRecord, error) { return l.readRevokedID(ctx, revocation) }
 		}
 		if err == nil {
-			err = l.finishRow(phaseIDs, row.Position)
+			err = l.pages.addRow(ctx, phaseIDs, row.Position, read)
 		}
 		if err != nil {
 			return err
@@ -248,37 +294,26 @@ func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
 	return nil
 }
 
-func (l *revocationLister) addNewestListedID(ctx context.Context, row history.RowHistory) error {
-	for revocation, err := range row.Versions {
-		if err != nil {
-			return err
-		} else if l.isSuspect(revocation) {
-			return l.addRevokedID(ctx, revocation)
-		}
-	}
-	return nil
-}
-
-func (l *revocationLister) addRevokedID(ctx context.Context, revocation *history.Version) error {
+func (l *revocationLister) readRevokedID(ctx context.Context, revocation *history.Version) (*vaultv1.RevokedRecord, error) {
 	key, err := logentry.ParseKey(revocation.Key)
 	if err != nil || key.TokenID.IsWildcardID() {
-		return err
+		return nil, err
 	}
 	marker, err := l.shard.FindMarker(ctx, key.TokenID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	record := &vaultv1.RevokedRecord{Account: marker.GetAccount(), AccountUid: marker.GetAccountUid(), TokenId: key.TokenID.String(), SkipReason: skipNeverIssued}
 	if marker.GetAccount() != "" {
 		newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
 		if err != nil {
-			return err
+			return nil, err
 		} else if newest != nil {
-			return l.addToken(ctx, newest, phaseIDs)
+			return l.readToken(ctx, newest, phaseIDs)
 		}
 		record.SkipReason = skipDeleted
 	}
-	return l.addRecord(ctx, record, revocation, nil)
+	return record, l.completeRecord(ctx, record, revocation, nil)
 }
 
 // readHistory is for the revocations of one ID, which have few versions. It omits the duplicates of listed ones.
@@ -309,15 +344,18 @@ func ListAccountKeys(name string) (keys [][]byte) {
 }
 
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
-func (l *revocationLister) listCovering(name string, createdSequence uint64) (covering []*history.Version) {
-	for _, key := range ListAccountKeys(name) {
-		for _, revocation := range l.byKey[string(key)] {
-			if createdSequence <= revocation.coveredSequence {
-				covering = append(covering, revocation.Version)
-			}
+func (l *revocationLister) listCovering(name string, named *nameHistory, createdSequence uint64) (covering []*history.Version, err error) {
+	byPrefix, err := l.getPrefixRevocations()
+	revocations := slices.Concat(named.revocations, named.tokenRevocations)
+	for length := range len(name) + 1 {
+		revocations = append(revocations, byPrefix[name[:length]]...)
+	}
+	for _, revocation := range revocations {
+		if createdSequence <= revocation.coveredSequence {
+			covering = append(covering, revocation.Version)
 		}
 	}
-	return covering
+	return covering, err
 }
 
 // selectRevocation returns the first of the listed revocations, or nil, and the unlisted ones.
@@ -334,23 +372,23 @@ func (l *revocationLister) selectRevocation(revocations []*history.Version) (fir
 	return first, others
 }
 
-// addAccount lists the account that the name had at its last listed revocation, if any.
-func (l *revocationLister) addAccount(ctx context.Context, name string) error {
-	revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
+// readAccount returns the account that the name had at its last listed revocation, if any.
+func (l *revocationLister) readAccount(ctx context.Context, name string) (*vaultv1.RevokedRecord, error) {
+	named, err := l.getNameHistory(ctx, name)
+	revocations := named.revocations
 	index := slices.IndexFunc(revocations, func(revocation revocationVersion) bool { return l.isSuspect(revocation.Version) })
-	if index < 0 {
-		return nil
+	if index < 0 || err != nil {
+		return nil, err
 	}
 	revocation := revocations[index].Version
-	accounts, err := l.replayAccounts(ctx, name)
-	account := selectRevokedAccount(accounts, revocation)
-	if account == nil || err != nil {
-		return err
+	account := selectRevokedAccount(named.accounts, revocation)
+	if account == nil {
+		return nil, err
 	}
 	fields, err := account.replayFields(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)),
 		l.shard.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.newOriginClassifier(ctx))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	row, record := fields.row, &vaultv1.RevokedRecord{Account: name, SkipReason: account.skipReason}
 	if account.isStored {
@@ -364,20 +402,19 @@ func (l *revocationLister) addAccount(ctx context.Context, name string) error {
 	}
 	labelOtherRevocations(record, others)
 	if err := l.labelLostCreation(ctx, record, logentry.NameKey(logentry.KindAccount, name), account.lastSequence); err != nil {
-		return err
+		return nil, err
 	}
 	record.AccountUid, record.Scopes, record.Disabled, record.CreateTime = row.GetUid(), row.GetScopes(), row.GetDisabled(), timestamppb.New(time.Unix(0, row.GetCreateTime()))
-	return l.addRecord(ctx, record, revocation, fields.document)
+	return record, l.completeRecord(ctx, record, revocation, fields.document)
 }
 
 // replayAccounts does not count it as a deletion that a reissue, which may be incomplete or rolled back, has replaced a revoked account.
-func (l *revocationLister) replayAccounts(ctx context.Context, name string) ([]*trustedAccount, error) {
+func (l *revocationLister) replayAccounts(ctx context.Context, name string, revocations []revocationVersion) ([]*trustedAccount, error) {
 	accounts, err := replayAccounts(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.newOriginClassifier(ctx))
 	for _, account := range accounts {
 		if account.successor == nil || account.isStored && account.skipReason != skipDeleted {
 			continue
 		}
-		revocations := l.byKey[string(logentry.NameKey(logentry.KindAccountRevocation, name))]
 		if !slices.ContainsFunc(revocations, func(revocation revocationVersion) bool {
 			return l.isSuspect(revocation.Version) && account.firstSequence <= revocation.Sequence && revocation.Sequence < account.successor.firstSequence
 		}) {
@@ -404,32 +441,36 @@ func (l *revocationLister) isReissue(ctx context.Context, sequence uint64) (bool
 	return strings.HasSuffix(entry.GetRequestId(), requestid.ReissueSuffix), err
 }
 
-// addToken lists a token in the first phase of which a listed revocation covers it.
+// readToken returns a token in the first phase of which a listed revocation covers it, and otherwise nil.
 // Only the document differs between its versions.
-func (l *revocationLister) addToken(ctx context.Context, newest *history.Version, phase byte) error {
+func (l *revocationLister) readToken(ctx context.Context, newest *history.Version, phase byte) (*vaultv1.RevokedRecord, error) {
 	var row logentry.TokenRow
 	key, err := logentry.ParseKey(newest.Key)
 	if err = cmp.Or(err, row.UnmarshalVT(newest.Value)); err != nil {
-		return fmt.Errorf("decode token: key=%x: %w", newest.Key, err)
+		return nil, fmt.Errorf("decode token: key=%x: %w", newest.Key, err)
 	}
 	name := string(key.Name)
-	covering := l.listCovering(name, row.GetCreatedSequence())
-	if slices.ContainsFunc(covering, l.isSuspect) != (phase == phaseNames) {
-		return nil
+	named, err := l.getNameHistory(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	covering, err := l.listCovering(name, named, row.GetCreatedSequence())
+	if err != nil || slices.ContainsFunc(covering, l.isSuspect) != (phase == phaseNames) {
+		return nil, err
 	}
 	byID, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID))
 	if err != nil || phase == phaseWildcards && slices.ContainsFunc(byID, l.isSuspect) {
-		return err
+		return nil, err
 	}
 	byWildcard, err := l.listCoveringWildcards(ctx, key, &row)
 	if err != nil {
-		return err
+		return nil, err
 	} else if len(byWildcard) > 0 {
 		byID = slices.DeleteFunc(byID, func(version *history.Version) bool { return !l.isSuspect(version) && isDerivedRevocation(version) })
 	}
 	revocation, others := l.selectRevocation(slices.Concat(covering, byID, byWildcard))
 	if revocation == nil {
-		return nil
+		return nil, err
 	}
 	record := &vaultv1.RevokedRecord{
 		Account: name, AccountUid: key.UID, TokenId: key.TokenID.String(), Scopes: row.GetScopes(), Audiences: row.GetAudiences(),
@@ -439,17 +480,13 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
 		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if trusted.isStored {
 		record.Revision = row.GetRevision()
 	}
-	accountSkipReason, err := l.findAccountSkipReason(ctx, key)
-	if err != nil {
-		return err
-	}
 	if record.SkipReason = trusted.skipReason; trusted.skipReason == trusted.reviewReason {
-		record.SkipReason = cmp.Or(accountSkipReason, trusted.reviewReason)
+		record.SkipReason = cmp.Or(named.findSkipReason(key.UID), trusted.reviewReason)
 	}
 	if labelOtherRevocations(record, others); !key.TokenID.Expiry().Time().After(time.Unix(0, revocation.CommitTime)) {
 		record.SkipReason = skipExpired
@@ -457,30 +494,23 @@ func (l *revocationLister) addToken(ctx context.Context, newest *history.Version
 		record.SkipReason = skipFederationRule
 	}
 	if err := l.labelLostCreation(ctx, record, newest.Key, newest.Sequence); err != nil {
-		return err
+		return nil, err
 	}
-	return l.addRecord(ctx, record, revocation, trusted.document)
+	return record, l.completeRecord(ctx, record, revocation, trusted.document)
 }
 
-// findAccountSkipReason returns the skipReason of a token's account. Consecutive tokens of one name share a replay.
-func (l *revocationLister) findAccountSkipReason(ctx context.Context, tokenKey logentry.Key) (string, error) {
-	if name := string(tokenKey.Name); name != l.replayedName {
-		accounts, err := l.replayAccounts(ctx, name)
-		if err != nil {
-			return "", err
-		}
-		l.replayedName, l.replayedAccounts = name, accounts
-	}
-	for _, account := range l.replayedAccounts {
-		if account.uid == tokenKey.UID {
-			return account.skipReason, nil
+// findSkipReason returns the skipReason of the account with uid.
+func (n *nameHistory) findSkipReason(uid uint64) string {
+	for _, account := range n.accounts {
+		if account.uid == uid {
+			return account.skipReason
 		}
 	}
-	return skipDeleted, nil
+	return skipDeleted
 }
 
-// addRecord completes a record with document, which may be nil.
-func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, document *history.Version) error {
+// completeRecord takes a document that may be nil.
+func (l *revocationLister) completeRecord(ctx context.Context, record *vaultv1.RevokedRecord, revocation, document *history.Version) error {
 	record.RevokeTime, record.Operation = timestamppb.New(time.Unix(0, revocation.CommitTime)), logentry.FormatOperation(revocation.Operation)
 	record.ArchivedSequence = l.archivedSequence
 	if document != nil && !document.Deleted {
@@ -492,6 +522,5 @@ func (l *revocationLister) addRecord(ctx context.Context, record *vaultv1.Revoke
 			return fmt.Errorf("read document: account=%q token_id=%s: %w", record.GetAccount(), record.GetTokenId(), err)
 		}
 	}
-	l.page.Records, l.byteCount = append(l.page.Records, record), l.byteCount+record.SizeVT()
 	return nil
 }

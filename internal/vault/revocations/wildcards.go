@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -12,8 +13,8 @@ import (
 
 // listByWildcard lists the tokens that were deleted when the principal revoked their SHA-256, so that no revocation names their IDs.
 func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) error {
-	wildcards, err := l.shard.LoadWildcards(ctx)
-	if len(wildcards) == 0 {
+	digests, err := l.collectListedDigests(ctx)
+	if len(digests) == 0 {
 		return err
 	}
 	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
@@ -21,11 +22,14 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 		if err == nil {
 			key, err = logentry.ParseKey(row.Key)
 		}
-		if err == nil && wildcards[key.TokenID.Digest()] != nil {
-			err = l.addTokenOfWildcard(ctx, key.TokenID)
+		var read recordReader
+		if digests[key.TokenID.Digest()] {
+			read = func(ctx context.Context) (*vaultv1.RevokedRecord, error) {
+				return l.readTokenOfWildcard(ctx, key.TokenID)
+			}
 		}
 		if err == nil {
-			err = l.finishRow(phaseWildcards, row.Position)
+			err = l.pages.addRow(ctx, phaseWildcards, row.Position, read)
 		}
 		if err != nil {
 			return err
@@ -34,16 +38,37 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 	return nil
 }
 
-func (l *revocationLister) addTokenOfWildcard(ctx context.Context, id token.ID) error {
+// collectListedDigests returns the digests of the wildcard IDs that the principal revoked in the interval.
+func (l *revocationLister) collectListedDigests(ctx context.Context) (map[token.Digest]bool, error) {
+	digests := map[token.Digest]bool{}
+	for row, err := range l.scanWrites(ctx, logentry.KindTokenRevocation, nil) {
+		var key logentry.Key
+		var listed *history.Version
+		if err == nil {
+			key, err = logentry.ParseKey(row.Key)
+		}
+		if err == nil {
+			listed, err = l.findListedVersion(row)
+		}
+		if err != nil {
+			return nil, err
+		} else if listed != nil && key.TokenID.IsWildcardID() {
+			digests[key.TokenID.Digest()] = true
+		}
+	}
+	return digests, nil
+}
+
+func (l *revocationLister) readTokenOfWildcard(ctx context.Context, id token.ID) (*vaultv1.RevokedRecord, error) {
 	marker, err := l.shard.FindMarker(ctx, id)
 	if err != nil || marker.GetAccount() == "" {
-		return err
+		return nil, err
 	}
 	newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
 	if newest == nil {
-		return err
+		return nil, err
 	}
-	return l.addToken(ctx, newest, phaseWildcards)
+	return l.readToken(ctx, newest, phaseWildcards)
 }
 
 // listCoveringWildcards returns the revocations of a wildcard ID that cover the token with a key and a row.
