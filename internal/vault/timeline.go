@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,8 +24,10 @@ const (
 	// maxWindowBuckets bounds the buckets of one series, and maxTimelineBuckets those of all named principals.
 	maxWindowBuckets   = 3600
 	maxTimelineBuckets = 200_000
-	otherPrincipals    = "(others)"
-	maxTimelineSecond  = math.MaxInt64/int64(time.Second) - 1
+	// maxParallelTimelineShards each hold up to maxTimelineBuckets.
+	maxParallelTimelineShards = 12
+	otherPrincipals           = "(others)"
+	maxTimelineSecond         = math.MaxInt64/int64(time.Second) - 1
 )
 
 type auditService struct {
@@ -41,14 +44,7 @@ func (a *auditService) GetTimeline(ctx context.Context, request *vaultv1.GetTime
 	}
 	total := newTimelineBuilder(request)
 	for _, result := range callCopy(ctx, a.server, func() (*vaultv1.Timeline, error) {
-		local := newTimelineBuilder(request)
-		local.timeline.HasGap = !a.server.ingester.IsInitialized()
-		for _, shard := range a.server.archive.ListShards() {
-			if err := local.addShard(ctx, shard); err != nil {
-				return nil, err
-			}
-		}
-		return local.build(), nil
+		return a.buildNodeTimeline(ctx, request)
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.Timeline, error) {
 		return vaultv1.NewAuditServiceClient(connection).GetTimeline(ctx, request)
 	}) {
@@ -58,6 +54,26 @@ func (a *auditService) GetTimeline(ctx context.Context, request *vaultv1.GetTime
 		total.addTimeline(result.value)
 	}
 	return total.build(), nil
+}
+
+func (a *auditService) buildNodeTimeline(ctx context.Context, request *vaultv1.GetTimelineRequest) (*vaultv1.Timeline, error) {
+	node := newTimelineBuilder(request)
+	node.timeline.HasGap = !a.server.ingester.IsInitialized()
+	for shards := range slices.Chunk(a.server.archive.ListShards(), maxParallelTimelineShards) {
+		var group errgroup.Group
+		parts := make([]*timelineBuilder, len(shards))
+		for index, shard := range shards {
+			parts[index] = newTimelineBuilder(request)
+			group.Go(func() error { return parts[index].addShard(ctx, shard) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			node.addTimeline(part.build())
+		}
+	}
+	return node.build(), nil
 }
 
 type seriesKey struct{ principal, operation string }

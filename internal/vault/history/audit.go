@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -52,12 +53,8 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 	if err != nil {
 		return err
 	}
-	for number := first; number <= last && ctx.Err() == nil; number++ {
-		if isManifestLost(a.state, number) {
-			continue
-		}
-		object := a.options.formatManifestName(a.shard, number)
-		manifest, err := a.options.readManifest(ctx, a.shard, number)
+	for number, read := range a.readManifests(ctx, first, last) {
+		object, manifest, err := a.options.formatManifestName(a.shard, number), read.manifest, read.err
 		if err == nil && previous != nil && manifest.GetPreviousNumber() == previous.GetNumber() && !bytes.Equal(manifest.GetPreviousHash(), previous.computeHash()) {
 			err = fmt.Errorf("%w manifest=%d", errBrokenLink, previous.GetNumber())
 		}
@@ -74,6 +71,31 @@ func (a *auditor) run(ctx context.Context, first, last uint64) error {
 		}
 	}
 	return ctx.Err()
+}
+
+type manifestRead struct {
+	manifest *signedManifest
+	err      error
+}
+
+// readManifests yields the manifests in [first, last] that are not lost, until ctx ends. It reads several at once.
+func (a *auditor) readManifests(ctx context.Context, first, last uint64) iter.Seq2[uint64, manifestRead] {
+	return func(yield func(uint64, manifestRead) bool) {
+		for ; first <= last; first += maxPassBatchSize {
+			reads := make([]manifestRead, min(maxPassBatchSize, last+1-first))
+			_ = visitInParallel(reads, func(index int, _ manifestRead) error {
+				if number := first + uint64(index); !isManifestLost(a.state, number) {
+					reads[index].manifest, reads[index].err = a.options.readManifest(ctx, a.shard, number)
+				}
+				return nil
+			})
+			for index, read := range reads {
+				if number := first + uint64(index); ctx.Err() != nil || !isManifestLost(a.state, number) && !yield(number, read) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // readPredecessor returns the manifest before number, or nil if that has expired or is damaged.

@@ -47,6 +47,17 @@ func (o *Options) listIndexObjects(ctx context.Context, shard uint32) (files []i
 	return files, err
 }
 
+// findFiledManifest returns the last manifest that the name of an index file mentions, or nil if that cannot be read. It saves a
+// node without a checkpoint the listing of all earlier ones.
+func (o *Options) findFiledManifest(ctx context.Context, shard uint32) *signedManifest {
+	names, err := o.listIndexObjects(ctx, shard)
+	if err != nil || len(names) == 0 {
+		return nil
+	}
+	manifest, _ := o.readManifest(ctx, shard, slices.MaxFunc(names, func(left, right indexFileName) int { return cmp.Compare(left.last, right.last) }).last)
+	return manifest
+}
+
 // loadFiles lists the usable index files of the stored chain, and of overlapping ones the newest. It reads only their headers.
 func (s *segmentStore) loadFiles(ctx context.Context) error {
 	state, last := s.chain.getCommitted()

@@ -108,6 +108,8 @@ func (o *Options) findTailAfter(ctx context.Context, shard uint32, newest *signe
 	var after uint64
 	if newest != nil {
 		after = newest.GetNumber()
+	} else if newest = o.findFiledManifest(ctx, shard); newest != nil {
+		after = newest.GetNumber()
 	}
 	if err := o.listManifests(ctx, shard, after, func(number uint64) bool { numbers = append(numbers, number); return true }); err != nil {
 		return chainTail{}, err

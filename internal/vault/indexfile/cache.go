@@ -2,6 +2,7 @@ package indexfile
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -28,6 +29,8 @@ type Cache struct {
 	readerOptions sstable.ReaderOptions
 	// lastNumber numbers the open files and the chunks' paths.
 	lastNumber atomic.Uint64
+	// downloads maps each locked chunkKey to a channel that is closed when it is unlocked.
+	downloads sync.Map
 
 	mutex       sync.Mutex
 	filters     []*atomic.Pointer[[]byte]
@@ -73,6 +76,20 @@ func (c *Cache) addFilter(slot *atomic.Pointer[[]byte], filter []byte) {
 	}
 	for ; c.filterBytes > filterCacheSize; c.filters = c.filters[1:] {
 		c.filterBytes -= len(*c.filters[0].Swap(nil))
+	}
+}
+
+func (c *Cache) lockChunk(ctx context.Context, key chunkKey) (unlock func(), err error) {
+	for done := make(chan struct{}); ; {
+		other, isLocked := c.downloads.LoadOrStore(key, done)
+		if !isLocked {
+			return func() { c.downloads.Delete(key); close(done) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }
 

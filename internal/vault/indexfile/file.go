@@ -134,18 +134,35 @@ func (f *File) newReadFunc(prefersCache bool) segment.ReadFunc {
 		for len(buffer) > 0 {
 			key := chunkKey{f.number, offset - offset%chunkSize}
 			part := buffer[:min(int64(len(buffer)), key.offset+chunkSize-offset)]
-			if !prefersCache || !f.cache.readChunk(key, part, offset-key.offset) {
-				chunk := make([]byte, min(chunkSize, f.segmentSize-key.offset))
-				if err := f.store.ReadAt(ctx, f.Object, chunk, key.offset); err != nil {
-					return err
-				}
-				copy(part, chunk[offset-key.offset:])
-				f.cache.addChunk(key, chunk)
+			if err := f.readChunk(ctx, key, part, offset-key.offset, prefersCache); err != nil {
+				return err
 			}
 			buffer, offset = buffer[len(part):], offset+int64(len(part))
 		}
 		return nil
 	}
+}
+
+// readChunk fills buffer from offset within a chunk. Concurrent reads of the chunk wait for one download.
+func (f *File) readChunk(ctx context.Context, key chunkKey, buffer []byte, offset int64, prefersCache bool) error {
+	if prefersCache && f.cache.readChunk(key, buffer, offset) {
+		return nil
+	}
+	unlock, err := f.cache.lockChunk(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if prefersCache && f.cache.readChunk(key, buffer, offset) {
+		return nil
+	}
+	chunk := make([]byte, min(chunkSize, f.segmentSize-key.offset))
+	if err := f.store.ReadAt(ctx, f.Object, chunk, key.offset); err != nil {
+		return err
+	}
+	copy(buffer, chunk[offset:])
+	f.cache.addChunk(key, chunk)
+	return nil
 }
 
 func (f *File) openTable(ctx context.Context) (*sstable.Reader, error) {

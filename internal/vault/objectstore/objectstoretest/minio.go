@@ -28,7 +28,7 @@ type MinIO struct {
 }
 
 // StartMinIO runs $TESSALY_MINIO, or else minio from PATH, on a loopback port until the test ends.
-func StartMinIO(t *testing.T) *MinIO {
+func StartMinIO(t testing.TB) *MinIO {
 	const user, password = "test-root", "test-root-password"
 	address, directory := loopbacktest.ReserveAddress(t), t.TempDir()
 
@@ -53,7 +53,7 @@ func StartMinIO(t *testing.T) *MinIO {
 }
 
 // CreateBucket returns the name of a new bucket that has Object Lock.
-func (m *MinIO) CreateBucket(t *testing.T) string {
+func (m *MinIO) CreateBucket(t testing.TB) string {
 	m.bucketCount++
 	name := fmt.Sprint("bucket-", m.bucketCount)
 	require.NoError(t, m.Client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{ObjectLocking: true}))
