@@ -25,6 +25,8 @@ var errNoReplica = errors.New("no reachable store has a replica")
 type follower struct {
 	options *Options
 	shard   *history.Shard
+	// startTime is monotonic.
+	startTime time.Duration
 	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
 	needsImage atomic.Bool
 	epochs     knownEpochs
@@ -37,6 +39,8 @@ type follower struct {
 	differingStores sync.Map
 	// needsSeal asks the task that extends the head to seal it early.
 	needsSeal atomic.Bool
+	// nextSkipTime belongs to the task that extends the head.
+	nextSkipTime time.Duration
 	// verifyTime belongs to the verification task.
 	verifyTime time.Duration
 
@@ -52,7 +56,7 @@ type follower struct {
 
 func newFollower(options *Options, shard *history.Shard) *follower {
 	now := options.Clock.Monotonic()
-	return &follower{options: options, shard: shard, verifyTime: now, advanceTime: now, problems: map[string]error{}}
+	return &follower{options: options, shard: shard, startTime: now, verifyTime: now, advanceTime: now, problems: map[string]error{}}
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -84,7 +88,7 @@ func (f *follower) advanceHead(ctx context.Context) error {
 	sources, _ := f.listSources()
 	for index, source := range sources {
 		if isTruncated && source.isPeer && !sources[index-1].isPeer {
-			if isSkipped, err := f.skipToNewestEpoch(ctx); isSkipped || err != nil {
+			if isSkipped, err := f.skipToNewestEpoch(ctx); isSkipped || err != nil || f.skipToStores(ctx) {
 				return err
 			}
 		}
@@ -144,6 +148,9 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 	preferred := f.findPreferredStore()
 	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: f.shard.GetHead().GetSequence() + 1}
 	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval, f.shard.GetAppendRequests()) {
+		if err == nil && source.isPeer && f.startsDistantHistory(entries) {
+			return f.shard.Append(ctx, entries[:1])
+		}
 		if err == nil && len(entries) > 0 {
 			if err = f.shard.Append(ctx, entries); err == nil {
 				f.recordAdvance(source.name)

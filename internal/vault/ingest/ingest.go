@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -54,6 +55,8 @@ const (
 	maintenancePeriod = 120
 )
 
+const maxParallelRepairs = 4
+
 // Ingester runs one follower per shard, and the repair and maintenance of all.
 type Ingester struct {
 	options     Options
@@ -94,7 +97,7 @@ func New(options Options) *Ingester {
 func (g *Ingester) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "repair", (*follower).repair) }) })
+	tasks.Go(func() { g.repeat(ctx, repairPeriod, func() { g.repairFollowers(ctx) }) })
 	tasks.Go(func() {
 		g.repeat(ctx, maintenancePeriod, func() { g.visitFollowers(ctx, "image", (*follower).buildImageIfDue) })
 	})
@@ -220,6 +223,21 @@ func (g *Ingester) visitFollowers(ctx context.Context, task string, run func(*fo
 			f.setProblem(task, err)
 		}
 	}
+}
+
+// repairFollowers repairs several shards at once, because one stream does not saturate the network.
+func (g *Ingester) repairFollowers(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(maxParallelRepairs)
+	for _, f := range g.listFollowers() {
+		group.Go(func() error {
+			if err := f.repair(ctx); ctx.Err() == nil {
+				f.setProblem("repair", err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 }
 
 func (g *Ingester) repeat(ctx context.Context, period int, run func()) {

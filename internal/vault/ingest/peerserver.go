@@ -97,6 +97,9 @@ func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImage
 	if request.GetNewestEpoch() && hasSeveralEpochsFrom(shard.GetState(), first) {
 		first, last = shard.GetEpochStart(), shard.GetEpochStart()
 	}
+	if limit := request.GetNewestImageTime(); limit != 0 {
+		first, last = selectNewestImage(shard.GetState(), first, limit)
+	}
 	candidates := []uint64{first}
 	for _, interval := range shard.ListIntervals() {
 		candidates = append(candidates, max(interval.FirstSequence, first))

@@ -14,7 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// repair signs the damage that reads have found, fills gaps and replaces lost images. It also retries permanent gaps,
+// repair signs the damage that reads have found, fills gaps, newest first, and replaces lost images. It also retries permanent gaps,
 // less often, because a copy that was itself damaged may have been repaired since.
 func (f *follower) repair(ctx context.Context) error {
 	if err := f.shard.RecordReadDamage(ctx); err != nil {
@@ -28,12 +28,14 @@ func (f *follower) repair(ctx context.Context) error {
 	}
 	var errs []error
 	hasFilledGap := false
-	for _, gap := range gaps {
+	for _, gap := range slices.Backward(gaps) {
 		fill := f.fillGap
 		if gap.EpochBoundary {
 			fill = f.fillEpochBoundary
 		}
-		if !gap.MayHoldEpochs && (!gap.Permanent || retryPermanent) {
+		// A long gap waits for the newer ones.
+		_, isLong := f.findIntervalAfterLongGap(gap)
+		if !gap.MayHoldEpochs && (!gap.Permanent || retryPermanent) && (!hasFilledGap || !isLong) {
 			changed, err := fill(ctx, gap)
 			hasFilledGap, errs = hasFilledGap || changed, append(errs, err)
 		}
@@ -60,9 +62,12 @@ func (f *follower) repair(ctx context.Context) error {
 	return nil
 }
 
-// fillGap tries every source for the gap's first entries, then for its last ones, then the other copies for an
+// fillGap takes a long gap in parts. Otherwise it tries every source for the gap's first entries, then for its last ones, then the other copies for an
 // image inside it. If all of them answer that they have nothing, it signs the gap as permanent.
 func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, err error) {
+	if changed, err := f.refillNewestPart(ctx, gap); changed || err != nil {
+		return changed, err
+	}
 	after := gap.After.GetSequence()
 	sources, allLack := f.listSources()
 	for _, requiredSequence := range []uint64{0, gap.Last.GetSequence()} {

@@ -314,9 +314,12 @@ type ReadImageRequest struct {
 	SequenceBeforeEpoch uint64 `protobuf:"varint,4,opt,name=sequence_before_epoch,json=sequenceBeforeEpoch,proto3" json:"sequence_before_epoch,omitempty"`
 	// If set, the source sends the first state of its newest epoch, provided that it has at least two epochs from first_sequence on,
 	// and that sequence has not expired.
-	NewestEpoch   bool `protobuf:"varint,5,opt,name=newest_epoch,json=newestEpoch,proto3" json:"newest_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestEpoch bool `protobuf:"varint,5,opt,name=newest_epoch,json=newestEpoch,proto3" json:"newest_epoch,omitempty"`
+	// If set, it replaces last_sequence: the source sends its newest checked image from first_sequence on whose commit time is at most
+	// this, or else its oldest.
+	NewestImageTime int64 `protobuf:"varint,6,opt,name=newest_image_time,json=newestImageTime,proto3" json:"newest_image_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadImageRequest) Reset() {
@@ -384,6 +387,13 @@ func (x *ReadImageRequest) GetNewestEpoch() bool {
 	return false
 }
 
+func (x *ReadImageRequest) GetNewestImageTime() int64 {
+	if x != nil {
+		return x.NewestImageTime
+	}
+	return 0
+}
+
 var File_internal_vault_vaultpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
@@ -414,13 +424,14 @@ const file_internal_vault_vaultpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"p\n" +
 	"\x12ShardClockMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12D\n" +
-	"\bmismatch\x18\x02 \x01(\v2(.tessaly.vault.internal.v1.ClockMismatchR\bmismatch\"\xcb\x01\n" +
+	"\bmismatch\x18\x02 \x01(\v2(.tessaly.vault.internal.v1.ClockMismatchR\bmismatch\"\xf7\x01\n" +
 	"\x10ReadImageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x122\n" +
 	"\x15sequence_before_epoch\x18\x04 \x01(\x04R\x13sequenceBeforeEpoch\x12!\n" +
-	"\fnewest_epoch\x18\x05 \x01(\bR\vnewestEpoch2\x95\x03\n" +
+	"\fnewest_epoch\x18\x05 \x01(\bR\vnewestEpoch\x12*\n" +
+	"\x11newest_image_time\x18\x06 \x01(\x03R\x0fnewestImageTime2\x95\x03\n" +
 	"\vPeerService\x12o\n" +
 	"\fCompareHeads\x12..tessaly.vault.internal.v1.CompareHeadsRequest\x1a/.tessaly.vault.internal.v1.CompareHeadsResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12Z\n" +

@@ -366,6 +366,11 @@ func (m *ReadImageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestImageTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestImageTime))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NewestEpoch {
 		i--
 		if m.NewestEpoch {
@@ -548,6 +553,9 @@ func (m *ReadImageRequest) SizeVT() (n int) {
 	}
 	if m.NewestEpoch {
 		n += 2
+	}
+	if m.NewestImageTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestImageTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1472,6 +1480,25 @@ func (m *ReadImageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewestEpoch = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestImageTime", wireType)
+			}
+			m.NewestImageTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestImageTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2417,6 +2444,25 @@ func (m *ReadImageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NewestEpoch = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestImageTime", wireType)
+			}
+			m.NewestImageTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestImageTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
