@@ -125,17 +125,25 @@ func (r *pageReader) skipThrough(commitTime int64) {
 
 // listActiveSeconds returns, in ascending order, the Unix seconds from start to end that may have a selected event.
 func (r *pageReader) listActiveSeconds(ctx context.Context, start, end int64) (seconds []int64, err error) {
-	for activity, err := range r.shard.ScanActivity(ctx, start, end) {
-		if err != nil {
-			return nil, err
-		}
+	addActivity := func(activity *vaultpb.Activity) {
 		// An activity's prefix is at most that of its names, and a restore's may be empty.
 		if matchesWriter(r.filter, activity.GetPrincipal(), logentry.FormatOperation(activity.GetOperation())) && overlaps(r.filter.GetPrefix(), activity.GetPrefix()) {
 			seconds = append(seconds, activity.GetFirstCommitTime()/second)
 		}
 	}
+	if r.filter.GetPrefix() == "" {
+		// The index files' summaries skip the other principals, but have no prefixes.
+		query := history.ActivityQuery{StartSecond: start / second, EndSecond: end / second, BucketSeconds: 1, Principal: r.filter.GetPrincipal()}
+		err = r.shard.SumActivity(ctx, query, addActivity)
+	} else {
+		for activity, scanErr := range r.shard.ScanActivity(ctx, start, end) {
+			if err = scanErr; err == nil {
+				addActivity(activity)
+			}
+		}
+	}
 	slices.Sort(seconds)
-	return slices.Compact(seconds), nil
+	return slices.Compact(seconds), err
 }
 
 // readEntries adds the events of the entries through the commit time end.
