@@ -354,7 +354,7 @@ func (l *leader) propose(proposal *pendingProposal) bool {
 		}
 		finishJobs(jobs, convertProposalError(shard, err))
 	})
-	_, err := l.replica.raft.QueueProposal(l.term, l.buffer)
+	index, err := l.replica.raft.QueueProposal(l.term, l.buffer)
 	if cap(l.buffer) > 2*targetProposalBytes {
 		l.buffer = nil
 	}
@@ -364,6 +364,7 @@ func (l *leader) propose(proposal *pendingProposal) bool {
 		return false
 	}
 	l.publisher.Stream(proposal.decoded, proposal.position)
+	l.offerCommits(jobs, index, sequence)
 	l.position = proposal.position
 	return true
 }

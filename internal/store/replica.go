@@ -193,7 +193,7 @@ func (r *replica) Publish(raftEntries []multiraft.Entry) error {
 	return nil
 }
 
-// getNewestState returns the later of committed and published. On the leader, it covers every acknowledged write.
+// getNewestState returns the later of committed and published. On the leader, it covers every released write.
 func (r *replica) getNewestState() *storepb.AppliedState {
 	committed, published := r.committed.Load(), r.published.Load()
 	if published.GetIndex() > committed.GetIndex() {

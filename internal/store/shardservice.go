@@ -33,7 +33,15 @@ type shardService struct {
 // StartWrite is ShardService.Write for a gateway in this process. It does not wait, and calls done once. done must
 // neither block nor call the store. The request's operations and principal must not change afterwards.
 func (s *Store) StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error)) {
-	s.submitParts(ctx, request.GetShard(), s.buildWriteTasks(request), func(outcome registry.Outcome, err error) { done(outcome.Results, err) })
+	s.startWrite(ctx, request, nil, done)
+}
+
+func (s *Store) startWrite(ctx context.Context, request *nodepb.WriteRequest, witness *Witness, done func([]*tessalyv1.WriteResult, error)) {
+	tasks := s.buildWriteTasks(request)
+	if len(tasks) == 1 {
+		tasks[0].Witness = witness
+	}
+	s.submitParts(ctx, request.GetShard(), tasks, func(outcome registry.Outcome, err error) { done(outcome.Results, err) })
 }
 
 func (s *shardService) Write(ctx context.Context, request *nodepb.WriteRequest) (*nodepb.WriteResponse, error) {
@@ -61,7 +69,7 @@ func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardSer
 		}
 		for _, call := range message.GetCalls() {
 			callID := call.GetCallId()
-			s.store.StartWrite(ctx, call.GetRequest(), func(results []*tessalyv1.WriteResult, err error) {
+			s.store.startWrite(ctx, call.GetRequest(), buildWitness(ctx, call), func(results []*tessalyv1.WriteResult, err error) {
 				failure := status.Convert(err)
 				reply := &nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()}
 				maxDelay := frames.ComputeDelay(s.store.options.Clock.Monotonic(), s.store.hub.GetFanOutInterval())

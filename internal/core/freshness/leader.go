@@ -54,6 +54,7 @@ type Leader struct {
 	inherited uint64
 	committed uint64
 	released  uint64
+	promised  uint64
 	holders   map[HolderID]*holderState
 
 	roster         Roster
@@ -153,10 +154,20 @@ func (l *Leader) Release(now time.Duration) (released uint64, deadline time.Dura
 	return l.released, deadline
 }
 
-// GetReleasedFloor returns a committed sequence that covers everything released in this term or an earlier one.
+// Promise reports whether the proposed entries through sequence may be revealed as soon as they are committed, without the
+// leader's knowledge (rule 20). A lease would not wait for that.
+func (l *Leader) Promise(sequence uint64) bool {
+	if len(l.roster.Holders) > 0 {
+		return false
+	}
+	l.promised = max(l.promised, sequence)
+	return true
+}
+
+// GetReleasedFloor returns a sequence that covers everything released or promised in this term or an earlier one.
 func (l *Leader) GetReleasedFloor() uint64 {
 	// Rule 4: an earlier leader may have released any part of the inherited log.
-	return max(l.inherited, l.released)
+	return max(l.inherited, l.released, l.promised)
 }
 
 // Grant answers a request that arrived at arrivalTime. The caller has confirmed its leadership with a

@@ -20,10 +20,11 @@ const (
 	// forwardInterval is the shortest average time between two messages with writes to one store, without a shared link.
 	forwardInterval = 500 * time.Microsecond
 	// At a store with busyCallCount writes of this gateway, a further one would wait for a round anyway. It may then wait up
-	// to maxForwardDelay for another frame of the shared link, and a revocation up to maxRevocationDelay.
-	busyCallCount      = 2
-	maxForwardDelay    = 1500 * time.Microsecond
-	maxRevocationDelay = 500 * time.Microsecond
+	// to maxForwardDelay for another frame of the shared link, unless it is a revocation.
+	busyCallCount   = 2
+	maxForwardDelay = 1500 * time.Microsecond
+	// From maxWitnessedCallCount writes at one store on, its queue takes longer than the round trip that an offer saves.
+	maxWitnessedCallCount = 64
 )
 
 // LocalStore is the store in the gateway's process.
@@ -31,6 +32,8 @@ type LocalStore interface {
 	ID() uint64
 	// StartWrite is ShardService.Write. It does not wait, and calls done once.
 	StartWrite(ctx context.Context, request *nodepb.WriteRequest, done func([]*tessalyv1.WriteResult, error))
+	// AcceptCommitOffer may call onCommit, under a lock, once the offer's entry is committed.
+	AcceptCommitOffer(offer *nodepb.CommitOffer, onCommit func())
 }
 
 // EndpointOptions describes the way to one store.
@@ -82,20 +85,35 @@ func (e *Endpoint) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 		}
 		opened.Send, opened.ReceiveAll = stream.SendMsg, func(deliver func([]*nodepb.WriteReply)) error {
 			return transport.ReceiveAll(stream.Context(), stream.Recv, func(message *nodepb.WriteReplies) error {
-				deliver(message.GetReplies())
+				deliver(e.takeOffers(message.GetReplies(), deliver))
 				return nil
 			})
 		}
 		opened.TrySend = func(item callstream.Item, otherCount int) bool {
-			maxDelay := e.options.ComputeDelay()
 			call := item.(*nodepb.WriteCall)
-			if otherCount >= busyCallCount && slices.ContainsFunc(call.GetRequest().GetOperations(), registry.IsRevocation) {
-				maxDelay = max(maxDelay, maxRevocationDelay)
-			} else if otherCount >= busyCallCount {
-				maxDelay = max(maxDelay, maxForwardDelay)
+			maxDelay := e.options.ComputeDelay()
+			if !slices.ContainsFunc(call.GetRequest().GetOperations(), registry.IsRevocation) {
+				if otherCount >= busyCallCount {
+					maxDelay = max(maxDelay, maxForwardDelay)
+				}
+			} else if e.options.LocalStore != nil && maxDelay == 0 && otherCount < maxWitnessedCallCount {
+				call.WitnessId = e.options.LocalStore.ID()
 			}
 			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{call}}, maxDelay)
 		}
 		return opened, nil
+	})
+}
+
+// takeOffers returns the replies without an offer. It passes each other one to deliver once its entry is committed.
+func (e *Endpoint) takeOffers(replies []*nodepb.WriteReply, deliver func([]*nodepb.WriteReply)) []*nodepb.WriteReply {
+	return slices.DeleteFunc(replies, func(reply *nodepb.WriteReply) bool {
+		if reply.GetOffer() == nil {
+			return false
+		}
+		e.options.LocalStore.AcceptCommitOffer(reply.GetOffer(), func() {
+			e.options.Multiplexer.Schedule(func() { deliver([]*nodepb.WriteReply{reply}) })
+		})
+		return true
 	})
 }

@@ -27,6 +27,7 @@ type logWriter struct {
 	heldAppends  []storageAppend
 	// isDeliveringSpare is set while the responses of a spare follower's write are delivered.
 	isDeliveringSpare bool
+	acknowledgements  acknowledgements
 }
 
 // handleStorageAppend writes only what Raft requires to be durable. A new commit index alone waits

@@ -59,6 +59,16 @@ func (o *stagedOutput) addSpareWrite() {
 	}
 }
 
+// flushSpareWrite ends the wait of a spare's write, if there is one.
+func (h *Host) flushSpareWrite() {
+	h.output.mutex.Lock()
+	hasSpareWrite := h.output.hasSpareWrite
+	h.output.mutex.Unlock()
+	if hasSpareWrite {
+		h.flushLog()
+	}
+}
+
 // flushLog starts a frame for every staged write.
 func (h *Host) flushLog() {
 	o := &h.output

@@ -226,6 +226,7 @@ func (r *Replica) sendAcknowledgement(message *raftpb.Message) {
 
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
+		r.writer.acknowledgements.recordResponse(response)
 		r.routeMessage(response)
 	}
 }
