@@ -11,11 +11,12 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )
 
 // writeInterval is the shortest average time between two messages of a write stream. Writes that are less
-// frequent are sent at once.
+// frequent are sent at once, and so are revocations.
 const writeInterval = time.Millisecond
 
 // maxSendWait is how long a write waits for a gateway that is still reading earlier ones. Such a gateway is
@@ -65,10 +66,10 @@ func sendOperation(ctx context.Context, connection *attempt, operation *tessalyv
 		return sendUnaryOperation(g.client.attachAttemptTime(ctx), tessalyv1.NewRegistryServiceClient(connection), operation)
 	}
 	reply, mayHaveArrived, err := stream.Call(ctx, nil, func(callID uint64) callstream.Item {
-		return &tessalyv1.WriteCall{
+		return callstream.MarkUrgent(registry.IsRevocation(operation), &tessalyv1.WriteCall{
 			CallId: callID, Operation: operation, TimeoutMillis: computeTimeoutMillis(ctx),
 			SendTimeUnixNanos: g.client.readSendTime(), AttemptTimeUnixNanos: g.client.readAttemptTime(),
-		}
+		})
 	})
 	connection.isSentOnStream = mayHaveArrived
 	switch result := reply.GetResult(); {

@@ -17,7 +17,9 @@ import (
 // Without a fan-out interval, a write that overlaps no other never waits for its round. See journal/shared-links.md.
 const (
 	// roundInterval is the shortest time between the starts of two rounds while earlier proposals await their release.
-	roundInterval = 2 * time.Millisecond
+	// revocationRoundInterval replaces it for a round that has a revocation. See journal/revocation-latency.md.
+	roundInterval           = 3 * time.Millisecond
+	revocationRoundInterval = 500 * time.Microsecond
 	// No write waits while rounds are idleRoundInterval apart on average, in bursts of up to idleRoundBurst.
 	idleRoundInterval = 5 * time.Millisecond
 	idleRoundBurst    = 4
@@ -42,10 +44,13 @@ type roundScheduler struct {
 	isRunning       bool
 	// isOverlapped is set if a leader of the next round was scheduled while unreleasedCount was positive.
 	isOverlapped bool
+	// hasRevocation is set if a leader of the next round has a queued revocation.
+	hasRevocation bool
 	// idleCredit is the time by which the rounds through the one at startTime were behind one per idleRoundInterval.
 	startTime  time.Time
 	idleCredit time.Duration
-	isTimerSet bool
+	// timerDelay is the time from startTime to the expiry of timer, or zero if that is not set.
+	timerDelay time.Duration
 }
 
 // newRoundScheduler returns a scheduler whose timer the caller must close.
@@ -54,7 +59,7 @@ func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host,
 	s.timer = nonblocking.NewTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.isTimerSet = false
+		s.timerDelay = 0
 		s.startRoundIfDue()
 	})
 	return s
@@ -70,6 +75,7 @@ func (s *roundScheduler) schedule(target *leader) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leaders[target], s.isOverlapped = struct{}{}, s.isOverlapped || s.unreleasedCount > 0
+	s.hasRevocation = s.hasRevocation || byteCounts[PriorityRevocation] > 0
 	s.startRoundIfDue()
 }
 
@@ -89,15 +95,21 @@ func (s *roundScheduler) startRoundIfDue() {
 	elapsed := min(now.Sub(s.startTime), max(idleRoundBurst*idleRoundInterval, fanout.MaxInterval))
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
 	interval := s.hub.GetFanOutInterval()
-	if s.isOverlapped && credit < idleRoundInterval {
+	if isBusy := s.isOverlapped && credit < idleRoundInterval; isBusy && s.hasRevocation {
+		interval = max(interval, revocationRoundInterval)
+	} else if isBusy {
 		interval = max(interval, roundInterval)
 	}
 	if elapsed < interval {
-		if !s.isTimerSet {
-			s.isTimerSet = true
+		if s.timerDelay != interval {
+			s.timerDelay = interval
 			s.timer.Reset(interval - elapsed)
 		}
 		return
+	}
+	if s.timerDelay != 0 {
+		s.timerDelay = 0
+		s.timer.Stop()
 	}
 	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
 	s.unreleasedCount++
@@ -109,7 +121,7 @@ func (s *roundScheduler) takeLeaders() []*leader {
 	defer s.mutex.Unlock()
 	leaders := slices.AppendSeq(make([]*leader, 0, len(s.leaders)), maps.Keys(s.leaders))
 	clear(s.leaders)
-	s.isOverlapped = false
+	s.isOverlapped, s.hasRevocation = false, false
 	return leaders
 }
 

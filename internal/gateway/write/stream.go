@@ -179,8 +179,8 @@ func (w *streamedWrite) startAuthenticated(err error, mayWait bool) {
 	s.charge.Remove(w.chargedBytes)
 	// A stream that sends too many revocations is slowed down instead of refused. Admission bounds the other writes from
 	// here on, and those that wait for a slow shard must not stop the stream.
-	keepsSlot := registry.IsRevocation(operation)
-	if !keepsSlot {
+	isRevocation := registry.IsRevocation(operation)
+	if !isRevocation {
 		s.slots.Release(1)
 	}
 	done := func(results []*tessalyv1.WriteResult, err error) {
@@ -189,8 +189,8 @@ func (w *streamedWrite) startAuthenticated(err error, mayWait bool) {
 		if err != nil {
 			result = &tessalyv1.WriteResult{Error: apierror.ToProto(err)}
 		}
-		s.replies.Add(&tessalyv1.WriteReply{CallId: w.call.GetCallId(), Result: result})
-		if keepsSlot {
+		s.replies.Add(callstream.MarkUrgent(isRevocation, &tessalyv1.WriteReply{CallId: w.call.GetCallId(), Result: result}))
+		if isRevocation {
 			s.slots.Release(1)
 		}
 		s.running.Done()

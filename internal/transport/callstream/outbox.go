@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -42,11 +44,23 @@ type Item interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
+type urgentItem struct{ Item }
+
+// MarkUrgent exempts an item from an outbox's interval if isUrgent is set. It then takes the earlier items along.
+func MarkUrgent(isUrgent bool, item Item) Item {
+	if isUrgent {
+		return urgentItem{item}
+	}
+	return item
+}
+
 // Outbox encodes items into messages, which one goroutine at a time sends in order. It is safe for concurrent use.
 // Lock order: sendMutex, mutex.
 type Outbox struct {
 	interval time.Duration
 	added    chan struct{}
+	// expedited has a value while an urgent item is unsent.
+	expedited chan struct{}
 	// ended is closed when Run returns.
 	ended chan struct{}
 	// schedule and isWritable are nil unless SendFromTasks has set them.
@@ -74,7 +88,7 @@ type Outbox struct {
 // NewOutbox returns an outbox that sends at most once per interval on average. Items that arrive less
 // often are sent at once.
 func NewOutbox(interval time.Duration) *Outbox {
-	return &Outbox{interval: interval, added: make(chan struct{}, 1), ended: make(chan struct{})}
+	return &Outbox{interval: interval, added: make(chan struct{}, 1), expedited: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
 // SendFromTasks lets a task send what Run would send at once, which saves waking that goroutine. schedule runs a task soon,
@@ -96,6 +110,9 @@ func (o *Outbox) encodeItem(item Item, size, reservedBytes int) {
 	message.data = slices.Grow(data, size)[:len(data)+size]
 	_, err := item.MarshalToSizedBufferVT(message.data[len(data):])
 	o.unsentBytes += len(message.data) - startSize - reservedBytes
+	if _, isUrgent := item.(urgentItem); isUrgent {
+		wakeup.Signal(o.expedited)
+	}
 	o.mutex.Unlock()
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: size=%d: %v", item, size, err))
@@ -107,11 +124,14 @@ func (o *Outbox) encodeItem(item Item, size, reservedBytes int) {
 	}
 }
 
-func (o *Outbox) wakeSender() {
-	select {
-	case o.added <- struct{}{}:
-	default:
+func (o *Outbox) wakeSender() { wakeup.Signal(o.added) }
+
+// computeDelay returns the time until the next send is due. It requires o.sendMutex.
+func (o *Outbox) computeDelay(now time.Time) time.Duration {
+	if len(o.expedited) > 0 {
+		return 0
 	}
+	return o.nextSendTime.Sub(now)
 }
 
 // runTask sends the messages, or leaves them to Run.
@@ -122,7 +142,7 @@ func (o *Outbox) runTask() {
 	}
 	defer o.sendMutex.Unlock()
 	now, byteCount := time.Now(), o.getUnsentBytes()
-	if o.send == nil || now.Before(o.nextSendTime) || now.Before(o.nextTaskTime) || byteCount > maxTaskBytes || !o.isWritable(byteCount) {
+	if o.send == nil || o.computeDelay(now) > 0 || now.Before(o.nextTaskTime) || byteCount > maxTaskBytes || !o.isWritable(byteCount) {
 		o.wakeSender()
 		return
 	}
@@ -218,7 +238,12 @@ func (o *Outbox) sendWhenDue() error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
 	now := time.Now()
-	time.Sleep(o.nextSendTime.Sub(now))
+	if delay := o.computeDelay(now); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-o.expedited:
+		}
+	}
 	o.sendMessages(now)
 	return o.sendErr
 }
@@ -227,12 +252,17 @@ func (o *Outbox) sendWhenDue() error {
 func (o *Outbox) sendMessages(now time.Time) {
 	o.mutex.Lock()
 	o.sending, o.messages = o.messages, o.sending[:0]
+	select {
+	case <-o.expedited:
+	default:
+	}
 	o.mutex.Unlock()
 	if earliest := now.Add(-burstCount * o.interval); o.nextSendTime.Before(earliest) {
 		o.nextSendTime = earliest
 	}
 	if len(o.sending) > 0 {
-		o.nextSendTime = o.nextSendTime.Add(o.interval)
+		// Urgent items must not accumulate a delay for the others.
+		o.nextSendTime = now.Add(min(o.nextSendTime.Sub(now), o.interval) + o.interval)
 	}
 	for _, message := range o.sending {
 		if o.sendErr == nil {
