@@ -209,6 +209,18 @@ var mutants = []mutant{
 		replace("store/provisional.go", " || outcome.Results[0].GetError() != nil", ""),
 	},
 	{
+		"rule 20, a floor omits a promise", "delay,stall", checker.Revocation,
+		replace("core/freshness/leader.go", "l.released, l.promised)", "l.released)"),
+	},
+	{
+		"rule 20, a promise ignores the leases", "delay,stall,one-way", checker.Revocation,
+		replace("core/freshness/leader.go", "len(l.roster.Holders) > 0 {\n\t\treturn false", "false {\n\t\treturn false"),
+	},
+	{
+		"an offer needs no acknowledgement", "failovers,slow-disk,power-cycle,stall", checker.Revocation,
+		replace("raft/multiraft/commitoffer.go", "!a.tryFinish(added) && len(a.waiters) < maxAcknowledgementWaiters {\n\t\ta.waiters = append(a.waiters, added)", "true {\n\t\tadded.notify()"),
+	},
+	{
 		"log frame not synced", "power-cycle", checker.Linearizability,
 		replace("raft/raftlog/blockwriter.go", "return w.file.SyncData()", "return nil"),
 	},
