@@ -11,7 +11,7 @@ import (
 )
 
 // ImageVersion must increase with any change of a table's layout, of the hash function, or of what the index keeps of a row.
-const ImageVersion = 1
+const ImageVersion = 2
 
 // WriteImage writes the index as it is in memory, with its secrets and its horizon. It may run concurrently with Lookup.
 func (x *Index) WriteImage(writer io.Writer) error {

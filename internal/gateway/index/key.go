@@ -78,15 +78,24 @@ func (h *hasher) hashKey(key *uint128) uint64 {
 	return foldProduct(foldProduct(key.low^h.input.low, key.high^h.input.high)^h.output.low, h.output.high)
 }
 
+// hashBytes reads the last bytes with overlapping loads. Copying them to a padded buffer would stall the loads from it.
 func (h *hasher) hashBytes(data []byte) uint64 {
-	state := foldProduct(uint64(len(data))^h.output.high, h.output.low)
-	for ; len(data) > digestSize; data = data[digestSize:] {
-		block := decodeUint128(data)
-		state = foldProduct(block.low^h.input.low, block.high^h.input.high^state)
+	state, length := foldProduct(uint64(len(data))^h.output.high, h.output.low), len(data)
+	var last uint128
+	switch {
+	case length >= digestSize:
+		for rest := data; len(rest) > digestSize; rest = rest[digestSize:] {
+			block := decodeUint128(rest)
+			state = foldProduct(block.low^h.input.low, block.high^h.input.high^state)
+		}
+		last = decodeUint128(data[length-digestSize:])
+	case length >= 8:
+		last = uint128{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[length-8:])}
+	default:
+		for _, value := range data {
+			last.low = last.low<<8 | uint64(value)
+		}
 	}
-	var padded [digestSize]byte
-	copy(padded[:], data)
-	last := decodeUint128(padded[:])
 	last.high ^= state
 	return h.hashKey(&last)
 }
