@@ -117,7 +117,6 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 		if isExcluded = witnessed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < witnessed.sequence {
 			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), witnessed.sequence)
 		}
-		loaded.StartHorizon(l.readEarliestTime(), first.GetPosition().GetSequence())
 		return nil
 	})
 	if err == nil && isExcluded && loaded.GetEpoch() == epoch {
@@ -153,7 +152,9 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 		cancel()
 	})
 	defer watchdog.Stop()
-	stream, err := client.ReadValiditySnapshot(ctx, &nodepb.SnapshotRequest{Shard: shardNumber, AcceptsPackedRows: true})
+	now := l.readEarliestTime()
+	request := &nodepb.SnapshotRequest{Shard: shardNumber, AcceptsPackedRows: true, ExpiredThrough: uint32(index.ComputeStartHorizon(now))}
+	stream, err := client.ReadValiditySnapshot(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -165,6 +166,7 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 		return nil, err
 	}
 	position := chunk.GetPosition()
+	loaded.StartHorizon(now, position.GetSequence())
 	var change index.Change
 	applyRow := func(key, value []byte) error {
 		err := change.DecodeRow(key, value)
@@ -175,6 +177,9 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 	}
 	for ; err == nil; chunk, err = stream.Recv() {
 		watchdog.Reset(snapshotChunkTimeout)
+		if chunk.GetOmitsExpiredRows() {
+			loaded.RecordOmittedRows()
+		}
 		if err := logentry.UnpackRows(chunk.GetPackedRows(), applyRow); err != nil {
 			return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 		}

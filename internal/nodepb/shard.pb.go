@@ -2114,8 +2114,10 @@ type SnapshotRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Set for every validity snapshot, because the previous release requires it.
 	AcceptsPackedRows bool `protobuf:"varint,2,opt,name=accepts_packed_rows,json=acceptsPackedRows,proto3" json:"accepts_packed_rows,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A validity snapshot may omit the tokens and the revocations of IDs that expire through this Unix second.
+	ExpiredThrough uint32 `protobuf:"varint,20,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -2162,6 +2164,13 @@ func (x *SnapshotRequest) GetAcceptsPackedRows() bool {
 	return false
 }
 
+func (x *SnapshotRequest) GetExpiredThrough() uint32 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first chunk, which is sent even for an empty shard.
@@ -2172,9 +2181,11 @@ type SnapshotChunk struct {
 	// Set in the first chunk of a validity snapshot.
 	Discontinuities *logentry.DiscontinuitiesRow `protobuf:"bytes,8,opt,name=discontinuities,proto3" json:"discontinuities,omitempty"`
 	// Set in the first chunk by a vault node, unless the rows depend on an image that it has not checked.
-	Checked       bool `protobuf:"varint,9,opt,name=checked,proto3" json:"checked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checked bool `protobuf:"varint,9,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The store has omitted a row by SnapshotRequest.expired_through.
+	OmitsExpiredRows bool `protobuf:"varint,20,opt,name=omits_expired_rows,json=omitsExpiredRows,proto3" json:"omits_expired_rows,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -2238,6 +2249,13 @@ func (x *SnapshotChunk) GetDiscontinuities() *logentry.DiscontinuitiesRow {
 func (x *SnapshotChunk) GetChecked() bool {
 	if x != nil {
 		return x.Checked
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetOmitsExpiredRows() bool {
+	if x != nil {
+		return x.OmitsExpiredRows
 	}
 	return false
 }
@@ -3636,17 +3654,19 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\"g\n" +
 	"\x14FindPositionResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"W\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"\x80\x01\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\"\x86\x02\n" +
+	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\x12'\n" +
+	"\x0fexpired_through\x18\x14 \x01(\rR\x0eexpiredThrough\"\xb4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
 	"packedRows\x12Q\n" +
 	"\x0fdiscontinuities\x18\b \x01(\v2'.tessaly.logentry.v1.DiscontinuitiesRowR\x0fdiscontinuities\x12\x18\n" +
-	"\achecked\x18\t \x01(\bR\achecked\"\x9a\x04\n" +
+	"\achecked\x18\t \x01(\bR\achecked\x12,\n" +
+	"\x12omits_expired_rows\x18\x14 \x01(\bR\x10omitsExpiredRows\"\x9a\x04\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +

@@ -29,6 +29,11 @@ func computePeriod(expiry token.Expiry) period {
 	return period((uint64(expiry) + periodSeconds - 1) / periodSeconds)
 }
 
+// computeReachedPeriod returns the last period that is not after a time.
+func computeReachedPeriod(unixNano int64) period {
+	return period(max(unixNano, 0) / int64(periodSeconds*time.Second))
+}
+
 func (p period) getExpiry() token.Expiry {
 	return token.Expiry(min(uint64(p)*periodSeconds, math.MaxUint32))
 }
@@ -83,6 +88,14 @@ func (x *Index) StartHorizon(now int64, sequence uint64) {
 	x.tokens.horizon.startPeriod = x.tokens.horizon.period
 }
 
+// ComputeStartHorizon returns the expiry through which an index needs no rows after StartHorizon with the time now.
+func ComputeStartHorizon(now int64) token.Expiry {
+	return computeReachedPeriod(now - int64(horizonLag)).getExpiry()
+}
+
+// RecordOmittedRows tells a new index that its snapshot lacks some rows through ComputeStartHorizon.
+func (x *Index) RecordOmittedRows() { x.tokens.horizon.recordEviction(x.tokens.horizon.startPeriod) }
+
 // AdvanceHorizon moves the horizon toward the time now. elapsed is the monotonic time since the last call, and sequence the
 // index's. EvictExpired then removes the entries.
 func (x *Index) AdvanceHorizon(now int64, elapsed time.Duration, sequence uint64) {
@@ -92,7 +105,7 @@ func (x *Index) AdvanceHorizon(now int64, elapsed time.Duration, sequence uint64
 func (x *Index) raiseHorizon(unixNano int64, sequence uint64) {
 	h := &x.tokens.horizon
 	h.unixNano = max(h.unixNano, unixNano)
-	if reached := period(h.unixNano / int64(periodSeconds*time.Second)); reached > h.period {
+	if reached := computeReachedPeriod(h.unixNano); reached > h.period {
 		h.period, h.sequence, h.assumedThrough = reached, sequence, max(h.assumedThrough, h.lateThrough)
 	}
 }
