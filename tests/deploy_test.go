@@ -103,14 +103,19 @@ var (
 // Prometheus sees no increase in a counter that first appears with the event.
 func TestAlertRulesNameExportedSeries(t *testing.T) {
 	c := startClusterWithVault(t, devcluster.Options{})
+	c.createAccountWithToken(ledgerAccount, "read")
 	selectors := selectorPattern.FindAllStringSubmatch(readDeployFile(t, "prometheus/alerts.yaml"), -1)
 	require.NotEmpty(t, selectors)
 	// The vault reports a shard's lag from its first entry on.
 	waitForSeries := func(metric, label string) {
 		c.waitUntil(func() error {
-			_, nodeMetrics := c.getHTTP("a1", "/metrics")
-			_, vaultMetrics := c.getHTTP("vault-a", "/metrics")
-			for line := range strings.Lines(nodeMetrics + vaultMetrics) {
+			var metrics string
+			// Only a leader counts a grant.
+			for _, name := range []string{"a1", "b1", "c1", "vault-a"} {
+				_, body := c.getHTTP(name, "/metrics")
+				metrics += body
+			}
+			for line := range strings.Lines(metrics) {
 				if (strings.HasPrefix(line, metric+" ") || strings.HasPrefix(line, metric+"{")) && strings.Contains(line, label) {
 					return nil
 				}

@@ -114,6 +114,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Deletes run at over five times their recent rate.
+      - alert: TessalyUnusualScopeGrants
+        expr: |
+          sum by (principal, scope_hash) (tessaly_store_scope_grants_total) >= 5
+            unless sum by (principal, scope_hash) (max_over_time(tessaly_store_scope_grants_total[7d] offset 30m)) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.principal }} adds a scope to accounts that it has not granted in the last week."
       - alert: TessalyUnusualRevocationRate
         expr: |
           sum(rate(tessaly_gateway_write_operations_total{operation=~"revoke_token|revoke_account|revoke_account_tokens",outcome="committed"}[2m]))

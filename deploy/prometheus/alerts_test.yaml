@@ -449,3 +449,16 @@ tests:
       - expr: ALERTS{alertname="TessalyIndexNearLimit"}
         eval_time: 33m
         exp_samples: []
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_scope_grants_total{instance="a1",principal="client:job",scope_hash="1"}', values: 0+10x60}
+      - {series: 'tessaly_store_scope_grants_total{instance="a1",principal="client:job",scope_hash="2"}', values: _x50 3+3x10}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyUnusualScopeGrants"}
+        eval_time: 55m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyUnusualScopeGrants",alertstate="firing",principal="client:job",scope_hash="2",severity="warning"}', value: 1}
+      - expr: ALERTS{alertname="TessalyUnusualScopeGrants"}
+        eval_time: 45m
+        exp_samples: []

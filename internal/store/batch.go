@@ -98,6 +98,7 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{}, status.Error(codes.Internal, err.Error())
 				}
 				admittedIndexBytes = outcome.AdmittedIndexBytes
+				s.metrics.scopeGrants.RecordGrants(request.GetPrincipal().GetName(), outcome.GrantedScopes)
 				if len(outcome.Results) > 0 && outcome.Results[0].GetError().GetReason() == tessalyv1.ErrorReason_ERROR_REASON_REQUEST_ID_REUSED {
 					reused = outcome.Results[0]
 				}

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/store/grantmetric"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
@@ -19,6 +21,7 @@ type metrics struct {
 	taskDurations    [priorityCount]prometheus.Observer
 	taskRefusals     [priorityCount]prometheus.Counter
 	skippedProposals prometheus.Counter
+	scopeGrants      *grantmetric.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -32,9 +35,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: metricPrefix + "write_refusals_total", Help: "Writes refused because a queue was full.",
 	}, []string{"priority"})
 	result := &metrics{
+		scopeGrants: grantmetric.NewCounter(new(clock.Clock).Monotonic),
 		skippedProposals: factory.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "skipped_proposals_total", Help: "Committed proposals that did not extend the hash chain.",
 		}),
+	}
+	if registerer != nil {
+		registerer.MustRegister(result.scopeGrants)
 	}
 	for priority := range priorityCount {
 		result.taskDurations[priority] = durations.WithLabelValues(priority.String())

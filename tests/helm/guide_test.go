@@ -76,9 +76,10 @@ func TestKubernetesGuide(t *testing.T) {
 	const listPodIDs = "kubectl get pods -A -l statefulset.kubernetes.io/pod-name -o jsonpath='{.items[*].metadata.uid}'"
 	originalPodIDs := c.runScript(listPodIDs)
 	c.runScript(addition)
-	c.waitUntilHealthy(6)
+	c.waitUntilHealthy(9)
 	c.runScript(removal)
 	c.waitUntilHealthy(3)
+	c.waitForOutput(liveCommand+"cluster status --json | jq '.nodes | length'", "9")
 	require.Subset(t, strings.Fields(c.runScript(listPodIDs)), strings.Fields(originalPodIDs), "a pod restarted without rollingZone")
 
 	logStep("upgrade")

@@ -42,7 +42,7 @@ store:
   settings: {}
 
 gateway:
-  # A change also needs `tessaly cluster add-node` or `remove-node`.
+  # These gateways also serve operators. A change needs `tessaly cluster add-node` or `remove-node`, so scale `edge` instead.
   replicasPerZone: 1
   resources:
     requests: {cpu: 4, memory: 4Gi}
@@ -56,6 +56,20 @@ gateway:
     annotations: {}
   # Further names for the gateways' certificates, such as a load balancer's.
   dnsNames: []
+
+# Autoscaled gateways, which join and leave by themselves. They need a metrics server, and are off while maxReplicasPerZone is 0.
+edge:
+  minReplicasPerZone: 1
+  maxReplicasPerZone: 0
+  # In percent of the CPU request. At 50, two zones can take the load of a third.
+  targetCPUUtilization: 50
+  resources:
+    requests: {cpu: 4, memory: 4Gi}
+    # The index may take half of this.
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+  settings: {}
 
 agent:
   # Runs an agent on each machine's loopback address. It is off because only callers in the host's network can use it,

@@ -55,6 +55,8 @@ type Outcome struct {
 	Operations []*logentry.OperationRecord
 	// Results has one element for each operation of a write request.
 	Results []*tessalyv1.WriteResult
+	// GrantedScopes has each scope that an operation has added to an account.
+	GrantedScopes []string
 	// NeedsNoEntry is set for a refusal or a repeated request, which leave nothing in the history.
 	NeedsNoEntry bool
 	// NeedsRepeat is set if a request with lost revocations must be evaluated again after this entry.
@@ -66,6 +68,7 @@ type Outcome struct {
 // evaluator holds the state of one request. Each of its operation methods checks every precondition
 // before its first mutation, so a rejected operation leaves none.
 type evaluator struct {
+	grantedScopes []string
 	transaction
 	Environment
 	access Access
@@ -130,7 +133,7 @@ func Evaluate(reader Reader, environment Environment, request *nodepb.WriteReque
 		return Outcome{}, fmt.Errorf("evaluate request: sequence=%d: %w", environment.Sequence, e.err)
 	}
 	confirmRestrictions(request.GetOperations(), outcome.Results)
-	outcome.Mutations, outcome.AdmittedIndexBytes = e.mutations, e.Quota.AdmittedIndexBytes
+	outcome.Mutations, outcome.AdmittedIndexBytes, outcome.GrantedScopes = e.mutations, e.Quota.AdmittedIndexBytes, e.grantedScopes
 	return outcome, nil
 }
 
@@ -147,9 +150,10 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 			}
 		}
 		result, record, mutationCount := outcome.Results[index], &records[index], len(e.mutations)
+		grantCount := len(e.grantedScopes)
 		committed, withdrawn, err := e.evaluateWithdrawal(operation)
 		if err != nil {
-			result.Error = apierror.ToProto(err)
+			result.Error, e.grantedScopes = apierror.ToProto(err), e.grantedScopes[:grantCount]
 			continue
 		}
 		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep

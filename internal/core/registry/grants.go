@@ -8,13 +8,14 @@ import (
 	"github.com/tessaly/registry/internal/core/validity"
 )
 
-// authorizeScopeChange checks each scope that a write adds to an account. See journal/granting-scopes.md.
+// authorizeScopeChange checks and notes each scope that a write adds to an account. See journal/granting-scopes.md.
 func (e *evaluator) authorizeScopeChange(oldScopes, newScopes []string) error {
 	for _, scope := range newScopes {
 		if !slices.Contains(oldScopes, scope) {
 			if err := e.authorizeGrant(scope); err != nil {
 				return err
 			}
+			e.grantedScopes = append(e.grantedScopes, scope)
 		}
 	}
 	return nil

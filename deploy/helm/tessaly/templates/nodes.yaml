@@ -1,10 +1,24 @@
-{{- range $component := list "store" "gateway" }}
+{{- range $component := include "tessaly.listComponents" . | splitList " " }}
 {{- $values := get $.Values $component }}
 {{- $isStore := eq $component "store" }}
 {{- include "tessaly.renderDisruptionBudget" (dict "root" $ "component" $component) }}
 {{- range $zone := $.Values.zones }}
 {{- $arguments := dict "root" $ "component" $component "zone" $zone "readinessPath" (ternary "/readyz" "/readyz/gateway" $isStore) }}
 {{- $labels := include "tessaly.renderLabels" $arguments }}
+{{- if eq $component "edge" }}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: {{ $.Release.Name }}-edge-{{ $zone }}
+spec:
+  scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: {{ $.Release.Name }}-edge-{{ $zone }}}
+  minReplicas: {{ $values.minReplicasPerZone }}
+  maxReplicas: {{ $values.maxReplicasPerZone }}
+  metrics:
+    - type: Resource
+      resource: {name: cpu, target: {type: Utilization, averageUtilization: {{ $values.targetCPUUtilization }}}}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -13,7 +27,9 @@ metadata:
   labels: {{ $labels }}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
+  {{- if ne $component "edge" }}
   replicas: {{ $values.replicasPerZone }}
+  {{- end }}
   # No node is ready before the bootstrap, which needs every node.
   podManagementPolicy: Parallel
   {{- include "tessaly.renderUpdateStrategy" $arguments | nindent 2 }}
@@ -21,7 +37,7 @@ spec:
     matchLabels: {{ $labels }}
   template:
     metadata:
-      labels: {{ $labels }}
+      labels: {{ fromJson $labels | merge (dict "tessaly/role" (ternary "store" "gateway" $isStore)) | toJson }}
       annotations:
         tessaly/config-checksum: {{ include "tessaly.renderNodeConfig" $arguments | sha256sum | quote }}
     spec:

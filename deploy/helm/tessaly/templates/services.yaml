@@ -5,7 +5,7 @@ metadata:
   annotations: {{ toJson .Values.gateway.service.annotations }}
 spec:
   type: {{ .Values.gateway.service.type }}
-  selector: {{ include "tessaly.renderLabels" (dict "root" . "component" "gateway") }}
+  selector: {{ include "tessaly.renderLabels" (dict "root" .) | fromJson | merge (dict "tessaly/role" "gateway") | toJson }}
   ports:
     - {name: grpc, port: 7400}
     - {name: https, port: 7401}
