@@ -37,6 +37,7 @@ func newClusterCommand(app *application) *cobra.Command {
 		newRemoveNodeCommand(app),
 		newSetVotersPerZoneCommand(app),
 		newTrustDiskCommand(app),
+		newSupportBundleCommand(app),
 	)
 	return command
 }

@@ -11,10 +11,8 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/operator/eventfeed"
-	"github.com/tessaly/registry/internal/pki"
 )
 
 const (
@@ -72,7 +70,7 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 		r.output = issuerRevocationOutput{
 			Principal: flags.principal, Since: timestamp(time.Unix(0, since)), DryRun: flags.isDryRun, Tokens: []issuedTokenOutput{}, Gaps: []eventGap{},
 		}
-		if err := app.requireOperatorProfile(); err != nil {
+		if _, err := app.loadOperatorCredentials(); err != nil {
 			return err
 		} else if err := r.requireWithdrawnPrincipal(ctx); err != nil && (!flags.isDryRun || getExitCode(err) != exitFailure) {
 			return err
@@ -86,17 +84,6 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 		}
 		return withExitCode(exitUnavailable, errors.New("the vault lacks part of the interval, so the principal may have issued further tokens; see 'tessaly vault status'"))
 	})
-}
-
-func (app *application) requireOperatorProfile() error {
-	profile, err := config.LoadProfile(app.getProfilePath())
-	if err != nil {
-		return withExitCode(exitUsage, err)
-	}
-	if credentials, err := pki.Load(profile.TLSFiles(pki.DomainLive)); err != nil || credentials.Identity().Role != pki.RoleOperator {
-		return withExitCode(exitDenied, errors.New("--issued-by requires a profile with an operator certificate"))
-	}
-	return nil
 }
 
 // requireWithdrawnPrincipal fails while the principal can issue more tokens.

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tessaly/registry/internal/gateway/adapter"
+	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/pki/profiling"
 	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
@@ -48,10 +49,9 @@ func (n *node) newHTTPServer() (*http.Server, error) {
 	if n.config.Testing.FaultInjection {
 		// Benchmarks compare the protocol adapters with this handler.
 		mux.HandleFunc("/debug/empty", func(http.ResponseWriter, *http.Request) {})
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.Handle(profiling.Path, profiling.NewOpenHandler())
+	} else {
+		mux.Handle(profiling.Path, profiling.NewHandler(n.credentials, pki.RoleOperator))
 	}
 	server := &http.Server{
 		TLSConfig:         n.credentials.PublicServerConfig(),

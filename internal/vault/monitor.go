@@ -17,7 +17,9 @@ import (
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/base/buildinfo"
 	"github.com/tessaly/registry/internal/base/openfiles"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/pki/pkimetrics"
+	"github.com/tessaly/registry/internal/pki/profiling"
 )
 
 const (
@@ -91,6 +93,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.monitor.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	mux.Handle(profiling.Path, profiling.NewHandler(s.credentials, pki.RoleVaultOperator))
 
 	tlsConfig := s.credentials.VaultServerConfig()
 	verifyCertificate := tlsConfig.VerifyConnection

@@ -17,8 +17,8 @@ import (
 // dnsCacheSeconds is how long an answer is repeated, even a negative one. CoreDNS usually has 30.
 const dnsCacheSeconds = 3
 
-// listReadyEndpoints maps POD.SERVICE.NAMESPACE.svc.cluster.local. to the address of each ready endpoint.
-func (c *testCluster) listReadyEndpoints() (map[string]netip.Addr, error) {
+// listReadyEndpoints maps POD.SERVICE.NAMESPACE.svc.cluster.local. to the address of each ready endpoint, and the Service's name to all.
+func (c *testCluster) listReadyEndpoints() (map[string][]netip.Addr, error) {
 	var list struct {
 		Items []struct {
 			Metadata  objectMetadata
@@ -30,11 +30,12 @@ func (c *testCluster) listReadyEndpoints() (map[string]netip.Addr, error) {
 		}
 	}
 	err := c.callAPI(http.MethodGet, "/apis/discovery.k8s.io/v1/endpointslices", nil, &list)
-	addresses := map[string]netip.Addr{}
+	addresses := map[string][]netip.Addr{}
 	for _, slice := range list.Items {
 		for _, endpoint := range slice.Endpoints {
 			if service := slice.Metadata.Labels["kubernetes.io/service-name"]; endpoint.Conditions.Ready {
-				addresses[fmt.Sprintf("%s.%s.%s.svc.cluster.local.", endpoint.Hostname, service, slice.Metadata.Namespace)] = endpoint.Addresses[0]
+				name := fmt.Sprintf("%s.%s.svc.cluster.local.", service, slice.Metadata.Namespace)
+				addresses[endpoint.Hostname+"."+name], addresses[name] = endpoint.Addresses[:1], append(addresses[name], endpoint.Addresses[0])
 			}
 		}
 	}
@@ -45,7 +46,7 @@ func (c *testCluster) startDNSServer() {
 	connection, err := net.ListenPacket("udp", hostIP+":53")
 	require.NoError(c.t, err)
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	var addresses map[string]netip.Addr
+	var addresses map[string][]netip.Addr
 	var refreshTime time.Time
 	buffer := make([]byte, 1500)
 	c.startLoop(0, func() error {
@@ -67,19 +68,22 @@ func (c *testCluster) startDNSServer() {
 	})
 }
 
-func buildDNSResponse(query []byte, addresses map[string]netip.Addr) ([]byte, error) {
+func buildDNSResponse(query []byte, addresses map[string][]netip.Addr) ([]byte, error) {
 	var message dnsmessage.Message
 	if err := message.Unpack(query); err != nil {
 		return nil, err
 	}
 	message.Response, message.Authoritative = true, true
 	question := message.Questions[0]
-	if address, found := addresses[question.Name.String()]; !found {
+	if len(addresses[question.Name.String()]) == 0 {
 		message.RCode = dnsmessage.RCodeNameError
-	} else if question.Type == dnsmessage.TypeA {
-		message.Answers = []dnsmessage.Resource{{
-			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: address.As4()},
-		}}
+	}
+	for _, address := range addresses[question.Name.String()] {
+		if question.Type == dnsmessage.TypeA {
+			message.Answers = append(message.Answers, dnsmessage.Resource{
+				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: address.As4()},
+			})
+		}
 	}
 	return message.Pack()
 }
