@@ -78,6 +78,8 @@ lint:
 typecheck: node-modules
 	tools/typescript/node_modules/.bin/tsc --strict --allowJs --checkJs --noEmit --skipLibCheck --module nodenext \
 		--typeRoots tools/typescript/node_modules/@types --types node $$(git ls-files 'deploy/*.mjs')
+	tools/typescript/node_modules/.bin/tsc --strict --allowJs --checkJs --noEmit --module nodenext --target es2023 --lib es2023,dom,dom.iterable \
+		$$(git ls-files 'internal/*.mjs')
 	mypy --strict --cache-dir /dev/null $$(git ls-files '*.py')
 
 # Regenerates the protobuf code, the HTTP/JSON handlers and the OpenAPI file.

@@ -77,6 +77,7 @@ Exit codes:
 		newVaultCommand(app),
 		newRestoreCommand(app),
 		newRecoveryCommand(app),
+		newConsoleCommand(app),
 		newDevCommand(app),
 		newDemoCommand(app),
 		newBenchCommand(app),

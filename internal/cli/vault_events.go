@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,9 +55,12 @@ type eventGap struct {
 	Error     string    `json:"error,omitempty"`
 }
 
+var errEventLimit = errors.New("the listing has reached --limit")
+
 type eventFlags struct {
 	copyName, start, end, cursor string
 	follows                      bool
+	limit                        uint
 	filter                       vaultv1.EventFilter
 }
 
@@ -84,6 +88,7 @@ waits there. Without --follow, the listing continues, its cursors stay before th
 	command.Flags().StringVar(&flags.end, "to", "", "the last `time` (default now)")
 	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue after the line with this `cursor`, instead of at --from")
 	command.Flags().BoolVar(&flags.follows, "follow", false, "keep printing new writes until interrupted")
+	command.Flags().UintVar(&flags.limit, "limit", 0, "stop after this many lines (default all)")
 	return command
 }
 
@@ -133,7 +138,7 @@ func runEvents(ctx context.Context, app *application, flags *eventFlags) error {
 		query.EndTime = min(query.EndTime, horizon.GetTime().AsTime().UnixNano())
 	}
 	output, accounts := bufio.NewWriter(app.stdout), newPrincipalAccounts(vault, app.timeout)
-	encoder := json.NewEncoder(output)
+	encoder, lineCount := json.NewEncoder(output), uint(0)
 	encoder.SetEscapeHTML(false)
 	err = eventfeed.Read(ctx, vault.listEventSources(app.timeout), query, func(items []eventfeed.Item) error {
 		app.hasPrintedResult = true
@@ -141,11 +146,15 @@ func runEvents(ctx context.Context, app *application, flags *eventFlags) error {
 		for _, item := range items {
 			if err := encoder.Encode(newEventLine(item, accounts)); err != nil {
 				return err
+			} else if lineCount++; lineCount == flags.limit {
+				return cmp.Or(output.Flush(), errEventLimit)
 			}
 		}
 		return output.Flush()
 	})
-	if errors.Is(err, eventfeed.ErrIncomplete) {
+	if errors.Is(err, errEventLimit) {
+		return nil
+	} else if errors.Is(err, eventfeed.ErrIncomplete) {
 		return withExitCode(exitUnavailable, fmt.Errorf("%w; repeat the command later from the last cursor", err))
 	} else if flags.follows && ctx.Err() != nil {
 		return nil

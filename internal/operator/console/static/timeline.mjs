@@ -1,0 +1,97 @@
+// Charts the writes by principal and operation.
+
+import { getDocument } from './api.mjs';
+import { createElement, createTable, describePrincipal } from './dom.mjs';
+
+/** @typedef {{start: string, count: number, first_commit_time: string}} Bucket */
+/** @typedef {{principal: string, operation: string, count: number, buckets: Bucket[]}} Series */
+/**
+ * @typedef {{start: string, end: string, bucket_seconds: number, has_gap: boolean, series: Series[] | null,
+ *   anomalies: {principal: string, operation: string}[] | null, principal_accounts?: Record<string, string>}} Timeline
+ */
+/** @typedef {(principal: string, time: string) => void} SelectHandler */
+
+const maxColumnCount = 130;
+const maxSeriesCount = 100;
+
+/**
+ * Returns the nanosecond before a time with nine fractional digits, which a Date cannot hold.
+ * @param {string} time
+ * @returns {string}
+ */
+function subtractNanosecond(time) {
+  const [seconds, fraction] = time.slice(0, -1).split('.');
+  const nanoseconds = Number(fraction) - 1;
+  const wholeSeconds = new Date(Date.parse(`${seconds}Z`) - (nanoseconds < 0 ? 1000 : 0)).toISOString().slice(0, 19);
+  return `${wholeSeconds}.${String((nanoseconds + 1e9) % 1e9).padStart(9, '0')}Z`;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @returns {SVGElement}
+ */
+function createShape(tag, attributes) {
+  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, String(value)));
+  return shape;
+}
+
+/**
+ * Each series has its own scale, so that a burst shows beside busier ones.
+ * @param {Timeline} timeline
+ * @param {Series} series
+ * @param {SelectHandler} onSelect
+ * @returns {SVGElement}
+ */
+function drawSeries(timeline, series, onSelect) {
+  const start = Date.parse(timeline.start);
+  const bucketCount = (Date.parse(timeline.end) - start) / 1000 / timeline.bucket_seconds;
+  const bucketsPerColumn = Math.ceil(bucketCount / maxColumnCount);
+  /** @type {Map<number, Bucket>} */
+  const columns = new Map();
+  for (const bucket of series.buckets) {
+    const index = Math.floor((Date.parse(bucket.start) - start) / 1000 / timeline.bucket_seconds / bucketsPerColumn);
+    const earlier = columns.get(index);
+    columns.set(index, earlier ? { ...earlier, count: earlier.count + bucket.count } : bucket);
+  }
+  const peak = Math.max(...[...columns.values()].map((column) => column.count));
+  const chart = createShape('svg', { viewBox: `0 0 ${Math.ceil(bucketCount / bucketsPerColumn)} 1`, preserveAspectRatio: 'none' });
+  for (const [index, column] of columns) {
+    const height = Math.max(column.count / peak, 0.15);
+    const bar = createShape('rect', { x: index, y: 1 - height, width: 0.85, height, tabindex: 0, role: 'button' });
+    bar.appendChild(createShape('title', {})).append(`${column.count} writes from ${column.first_commit_time}`);
+    const select = () => onSelect(series.principal, subtractNanosecond(column.first_commit_time));
+    bar.addEventListener('click', select);
+    bar.addEventListener('keydown', (event) => event.key === 'Enter' && select());
+    chart.append(bar);
+  }
+  return chart;
+}
+
+/**
+ * @param {import('./api.mjs').Parameters} parameters
+ * @param {SelectHandler} onSelect
+ * @returns {Promise<HTMLElement[]>}
+ */
+export async function buildTimeline(parameters, onSelect) {
+  /** @type {Timeline} */
+  const timeline = await getDocument('timeline', parameters);
+  // The sweep has no principal.
+  const allSeries = (timeline.series ?? []).filter((series) => series.principal !== '');
+  const rows = allSeries.slice(0, maxSeriesCount).map((series) => {
+    const isBurst = timeline.anomalies?.some((found) => found.principal === series.principal && found.operation === series.operation);
+    return [
+      createElement('div', isBurst ? 'bad' : '', drawSeries(timeline, series, onSelect)),
+      String(series.count),
+      series.operation + (isBurst ? ' (burst)' : ''),
+      describePrincipal(series.principal, timeline.principal_accounts?.[series.principal]),
+    ];
+  });
+  const span = `${timeline.start.slice(0, 19)}Z to ${timeline.end.slice(0, 19)}Z`;
+  return [
+    createTable([span, 'Writes', 'Operation', 'Principal'], rows),
+    createElement('p', 'hint', allSeries.length > rows.length ? `${allSeries.length - rows.length} smaller series are not shown.` : ''),
+    createElement('p', 'bad', timeline.has_gap ? 'The window overlaps a gap in the history, so counts may be too low.' : ''),
+  ];
+}
