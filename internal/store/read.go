@@ -109,16 +109,11 @@ func (s *Store) checkReadPosition(request *nodepb.ReadRequest, position *logentr
 
 // streamRows sends the view's position and its rows below end, or all rows if end is empty.
 func streamRows(view *statedb.View, end []byte, send func(chunk *nodepb.SnapshotChunk) error) error {
-	return streamChunks(view, end, chunkBuilder{}, send)
-}
-
-// streamChunks is streamRows in the builder's encoding.
-func streamChunks(view *statedb.View, end []byte, builder chunkBuilder, send func(chunk *nodepb.SnapshotChunk) error) error {
 	state, err := view.ReadAppliedState()
 	if err != nil {
 		return err
 	}
-	builder.position = state.GetPosition()
+	builder := chunkBuilder{position: state.GetPosition()}
 	var sendErr error
 	var yielder nonblocking.Yielder
 	err = view.Scan(nil, end, func(key, value []byte) bool {
@@ -141,16 +136,9 @@ type chunkBuilder struct {
 	data     []byte
 	// ends holds the end offsets in data of each row's key and value.
 	ends []int
-	// isPacked makes data the chunk's packed_rows instead.
-	isPacked bool
-	packer   logentry.RowPacker
 }
 
 func (b *chunkBuilder) addRow(key, value []byte) {
-	if b.isPacked {
-		b.data = b.packer.AppendRow(b.data, key, value)
-		return
-	}
 	b.data = append(append(b.data, key...), value...)
 	b.ends = append(b.ends, len(b.data)-len(value), len(b.data))
 }
@@ -164,9 +152,6 @@ func (b *chunkBuilder) takeChunk() *nodepb.SnapshotChunk {
 		keyEnd, valueEnd := b.ends[2*index], b.ends[2*index+1]
 		rows[index].Key, rows[index].Value = data[start:keyEnd], data[keyEnd:valueEnd]
 		chunk.Rows[index], start = &rows[index], valueEnd
-	}
-	if b.isPacked {
-		chunk.PackedRows = data
 	}
 	b.position, b.data, b.ends = nil, b.data[:0], b.ends[:0]
 	return chunk

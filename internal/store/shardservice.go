@@ -5,17 +5,16 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/fanout"
 	"github.com/tessaly/registry/internal/core/apierror"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/readiness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/callstream"
 )
@@ -26,8 +25,9 @@ const writeReplyInterval = 500 * time.Microsecond
 // shardService serves gateways. shard.proto states the contract of each method.
 type shardService struct {
 	nodepb.UnimplementedShardServiceServer
-	store          *Store
-	gatewayReports readiness.Reports
+	store             *Store
+	gatewayReports    readiness.Reports
+	snapshotScanSlots *semaphore.Weighted
 }
 
 // StartWrite is ShardService.Write for a gateway in this process. It does not wait, and calls done once. done must
@@ -100,29 +100,6 @@ func (s *shardService) ChargeRevocations(_ context.Context, request *nodepb.Char
 	}
 	return &nodepb.ChargeRevocationsResponse{Error: apierror.ToProto(apierror.New(tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED,
 		"revocation_count=%d exceeds what remains of revocations_per_minute=%d for principal=%s", request.GetCount(), perMinute, principal.GetName()))}, nil
-}
-
-func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, stream nodepb.ShardService_ReadValiditySnapshotServer) error {
-	return s.store.readView(request.GetShard(), func(view *statedb.View) error {
-		state, err := view.ReadAppliedState()
-		if err != nil {
-			return err
-		}
-		discontinuities, err := readDiscontinuities(view)
-		if err != nil {
-			return err
-		}
-		source := s.store.getReplica(request.GetShard())
-		send := func(chunk *nodepb.SnapshotChunk) error {
-			chunk.Discontinuities, discontinuities = discontinuities, nil
-			// The gateway continues from the snapshot's position. The usual retention outlasts a small one.
-			if source != nil && chunk.SizeVT() >= chunkBytes {
-				source.raft.HoldLog(state.GetIndex())
-			}
-			return stream.Send(chunk)
-		}
-		return streamChunks(view, logentry.SingletonKey(logentry.FirstNonValidityKind), chunkBuilder{isPacked: true}, send)
-	})
 }
 
 func (s *shardService) Follow(stream nodepb.ShardService_FollowServer) error {

@@ -230,7 +230,7 @@ func (s *Store) Host() *multiraft.Host { return s.host }
 // authorizes their callers.
 func (s *Store) RegisterServices(server grpc.ServiceRegistrar) {
 	s.host.RegisterServices(server)
-	nodepb.RegisterShardServiceServer(server, &shardService{store: s})
+	nodepb.RegisterShardServiceServer(server, &shardService{store: s, snapshotScanSlots: newSnapshotScanSlots()})
 	nodepb.RegisterFeedServiceServer(server, &feedService{store: s})
 	s.registerRestoreServices(server)
 }
