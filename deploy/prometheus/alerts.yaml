@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: Writes are refused because a store commits them more slowly than they arrive.
       - alert: TessalyGatewayOverloaded
-        expr: sum by (instance, class) (rate(tessaly_gateway_refused_requests_total{class=~"revocations|writes|reads"}[2m])) > 0
+        expr: sum by (instance, class) (rate(tessaly_gateway_refused_requests_total{class=~"revocations|writes|reads|checks"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
