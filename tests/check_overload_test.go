@@ -36,6 +36,9 @@ func TestGatewayRefusesTheExcessOfManyStreamsAndServesASingleCheck(t *testing.T)
 		})
 		callers.Go(func() {
 			for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
+				if len(response.GetResults()) != len(response.GetCheckIds()) {
+					t.Errorf("result_count=%d, expected %d", len(response.GetResults()), len(response.GetCheckIds()))
+				}
 				for _, result := range response.GetResults() {
 					switch result.GetResult() {
 					case tessalyv1.CheckResult_CHECK_RESULT_VALID:

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"sync"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
@@ -28,6 +30,7 @@ func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (isAdmitted b
 	}
 	if !isAdmitted {
 		g.metrics.refusedChecks.Add(float64(checkCount))
+		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Add(float64(checkCount))
 	}
 	return isAdmitted
 }
@@ -37,6 +40,26 @@ func (g *Gateway) admitSingleCheck(ctx context.Context) error {
 	if g.admitChecks(ctx, 1) {
 		return nil
 	}
-	g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Inc()
 	return errCheckOverload
+}
+
+// getEncodedRefusals returns the field "results" of a CheckStreamResponse that refuses the largest batch.
+var getEncodedRefusals = sync.OnceValue(func() []byte {
+	refusal := &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
+	encoded, _ := (&tessalyv1.CheckStreamResponse{Results: []*tessalyv1.CheckResponse{refusal}}).MarshalVT() // It cannot fail.
+	return bytes.Repeat(encoded, maxCheckBatchSize)
+})
+
+// refuseBatch answers every check as unavailable. It encodes no result, because what a refusal costs is lost to the goodput.
+func (s *checkStream) refuseBatch(request *tessalyv1.CheckStreamRequest) error {
+	checkCount, refusals := len(request.GetTokens()), getEncodedRefusals()
+	if checkCount == 0 {
+		return nil
+	}
+	message := &tessalyv1.CheckStreamResponse{CheckIds: make([]uint64, checkCount)}
+	for position := range message.GetCheckIds() {
+		message.CheckIds[position] = request.GetFirstCheckId() + uint64(position)
+	}
+	message.ProtoReflect().SetUnknown(refusals[:len(refusals)/maxCheckBatchSize*checkCount])
+	return s.sendCounted(message)
 }

@@ -235,9 +235,12 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	isAdmitted := s.gateway.admitChecks(s.stream.Context(), len(request.GetTokens()))
-	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
-	err = s.serveBatch(ctx, request, isAdmitted)
+	if s.gateway.admitChecks(s.stream.Context(), len(request.GetTokens())) {
+		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
+		err = s.serveBatch(ctx, request)
+	} else {
+		err = s.refuseBatch(request)
+	}
 	*request = tessalyv1.CheckStreamRequest{
 		Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
 	}
@@ -278,14 +281,11 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 }
 
 // serveBatch parks the batch at the barrier, and continues in a posted task, so later batches share the round.
-// It then takes the lists out of request, which the caller may reuse. Unless isAdmitted, every check is unavailable.
-func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest, isAdmitted bool) error {
+// It then takes the lists out of request, which the caller may reuse.
+func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
 	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
 	if err := s.acquireSlots(ctx, batch.slotCount); err != nil {
 		return err
-	}
-	if !isAdmitted {
-		return s.startChecks(batch, nil, errNotFresh)
 	}
 	if s.gateway.prober.mayUseLease(batch.arrival, request.GetSendTimeUnixNanos()) {
 		return s.authorizeBatch(batch)
@@ -439,6 +439,11 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 		return nil
 	}
 	s.gateway.metrics.countChecks(message.GetResults()...)
+	return s.sendCounted(message)
+}
+
+// sendCounted is send for results that are in the metrics already.
+func (s *checkStream) sendCounted(message *tessalyv1.CheckStreamResponse) error {
 	// The holder may be waiting for a window update, which only a reader can receive.
 	if !s.sendMutex.TryLock() {
 		grpcserver.ReleaseReader(s.stream.Context())
