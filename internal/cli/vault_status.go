@@ -62,17 +62,18 @@ type vaultAlarmOutput struct {
 }
 
 type vaultShardOutput struct {
-	Shard            uint32    `json:"shard"`
-	Node             string    `json:"node"`
-	Source           string    `json:"source"`
-	ArchivedSequence uint64    `json:"archived_sequence"`
-	ArchivedThrough  timestamp `json:"archived_through"`
-	Hash             string    `json:"hash"`
-	Epoch            uint32    `json:"epoch"`
-	RetentionDays    float64   `json:"retention_days"`
-	LegalHolds       []string  `json:"legal_holds"`
-	FutureEntryCount uint64    `json:"future_entry_count"`
-	LateEntryCount   uint64    `json:"late_entry_count"`
+	Shard              uint32            `json:"shard"`
+	Node               string            `json:"node"`
+	Source             string            `json:"source"`
+	ArchivedSequence   uint64            `json:"archived_sequence"`
+	ArchivedThrough    timestamp         `json:"archived_through"`
+	Hash               string            `json:"hash"`
+	Epoch              uint32            `json:"epoch"`
+	RetentionDays      float64           `json:"retention_days"`
+	LegalHolds         []string          `json:"legal_holds"`
+	FutureEntryCount   uint64            `json:"future_entry_count"`
+	LateEntryCount     uint64            `json:"late_entry_count"`
+	RemainingManifests map[string]uint64 `json:"remaining_manifests,omitempty"`
 	// RestorableIntervals can start earlier than the copy's, which are those that all shards share.
 	RestorableIntervals []vaultIntervalOutput `json:"restorable_intervals"`
 	UnverifiedIntervals []vaultIntervalOutput `json:"unverified_intervals"`
@@ -166,7 +167,7 @@ func newVaultCopyOutput(result copyResult[*vaultv1.GetStatusResponse]) vaultCopy
 				Shard: shard.GetShard(), Node: shard.GetNode(), Source: shard.GetSource(), ArchivedSequence: shard.GetArchivedSequence(),
 				ArchivedThrough: convertTimestamp(shard.GetArchivedThrough()), Hash: hex.EncodeToString(shard.GetHash()), Epoch: shard.GetEpoch(),
 				RetentionDays: shard.GetRetention().AsDuration().Hours() / hoursPerDay, LegalHolds: append([]string{}, shard.GetLegalHolds()...),
-				FutureEntryCount: shard.GetFutureEntryCount(), LateEntryCount: shard.GetLateEntryCount(),
+				FutureEntryCount: shard.GetFutureEntryCount(), LateEntryCount: shard.GetLateEntryCount(), RemainingManifests: shard.GetRemainingManifests(),
 				RestorableIntervals: convertAll(shard.GetRestorableIntervals(), newVaultIntervalOutput),
 				UnverifiedIntervals: convertAll(shard.GetUnverifiedIntervals(), newVaultIntervalOutput),
 			}
@@ -206,14 +207,14 @@ func (o vaultStatusOutput) print(output io.Writer) {
 	}
 	printFields(output, append(fields, field{"gaps", strconv.Itoa(len(o.Gaps))})...)
 	printVaultGaps(output, o.Gaps)
-	var copies, alarms [][]string
+	var copies, alarms, jobs [][]string
 	for _, each := range o.Copies {
 		var retention, holds string
 		if len(each.Shards) > 0 {
 			retention, holds = fmt.Sprintf("%gd", each.Shards[0].RetentionDays), formatList(each.Shards[0].LegalHolds)
 		}
 		copies = append(copies, []string{each.Copy, each.ArchivedThrough.String(), each.formatLag(), strconv.Itoa(len(each.Gaps)), retention, holds, each.Error})
-		alarms = append(alarms, formatAlarmRows(each.Alarms)...)
+		alarms, jobs = append(alarms, formatAlarmRows(each.Alarms)...), append(jobs, each.formatJobRows()...)
 	}
 	fmt.Fprintln(output)
 	printTable(output, []string{"COPY", "ARCHIVED THROUGH", "LAG", "GAPS", "RETENTION", "HOLDS", "ERROR"}, copies)
@@ -221,6 +222,24 @@ func (o vaultStatusOutput) print(output io.Writer) {
 		fmt.Fprintln(output)
 		printTable(output, []string{"ALARM", "NODE", "SHARDS", "MESSAGE"}, alarms)
 	}
+	if len(jobs) > 0 {
+		fmt.Fprintln(output)
+		printTable(output, []string{"JOB", "COPY", "REMAINING MANIFESTS"}, jobs)
+	}
+}
+
+// formatJobRows omits the verification, which never ends.
+func (o vaultCopyOutput) formatJobRows() (rows [][]string) {
+	for _, job := range []string{"index_files", "locks", "legal_holds"} {
+		var count uint64
+		for _, shard := range o.Shards {
+			count += shard.RemainingManifests[job]
+		}
+		if count > 0 {
+			rows = append(rows, []string{job, o.Copy, fmt.Sprint(count)})
+		}
+	}
+	return rows
 }
 
 // formatAlarmRows merges consecutive alarms that differ only in their shard.

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/vault/indexfile"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -63,7 +65,11 @@ func newGRPCServer(credentials *pki.Credentials) *grpc.Server {
 			if err := authorizeCall(ctx, credentials, info.FullMethod); err != nil {
 				return nil, err
 			}
-			return handler(ctx, request)
+			response, err := handler(ctx, request)
+			if errors.Is(err, indexfile.ErrUnavailable) {
+				err = status.Error(codes.Unavailable, err.Error())
+			}
+			return response, err
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			if err := authorizeCall(stream.Context(), credentials, info.FullMethod); err != nil {

@@ -41,6 +41,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		emit(sequenceMetric, prometheus.GaugeValue, float64(shard.GetArchivedSequence()), label)
 		emit(flaggedMetric, prometheus.CounterValue, float64(shard.GetFutureEntryCount()), label, "future")
 		emit(flaggedMetric, prometheus.CounterValue, float64(shard.GetLateEntryCount()), label, "late")
+		for job, count := range shard.GetRemainingManifests() {
+			emit(remainingMetric, prometheus.GaugeValue, float64(count), label, job)
+		}
 		if shard.GetArchivedThrough() != nil {
 			emit(lagMetric, prometheus.GaugeValue, c.server.clock.Now().Sub(shard.GetArchivedThrough().AsTime()).Seconds(), label)
 		}
@@ -62,9 +65,6 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		if number != 0 {
 			emit(alarmsMetric, prometheus.GaugeValue, alarmCounts[vaultv1.AlarmType(number)], strings.ToLower(strings.TrimPrefix(name, "ALARM_TYPE_")))
 		}
-	}
-	for job, count := range c.server.archive.CountRemainingManifests() {
-		emit(remainingMetric, prometheus.GaugeValue, float64(count), strconv.Itoa(int(job.Shard)), job.Name)
 	}
 	storageBytes, indexBytes := c.server.archive.CountBytesRead()
 	emit(readMetric, prometheus.CounterValue, float64(storageBytes), "segments")

@@ -103,6 +103,7 @@ func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
 		ArchivedSequence: head.GetSequence(), ArchivedThrough: convertTime(head.GetCommitTime()), Hash: head.GetHash(),
 		Epoch: uint32(1 + len(state.GetEpochs())), Retention: durationpb.New(time.Duration(state.GetRetention())), LegalHolds: state.GetLegalHolds(),
 		FutureEntryCount: state.GetFlags().GetFutureCount(), LateEntryCount: state.GetFlags().GetLateCount(),
+		RemainingManifests: status.Shard.CountRemainingManifests(),
 	}
 	described.RestorableIntervals = convertIntervals(status.Shard.ListIntervals())
 	described.UnverifiedIntervals = convertIntervals(status.Shard.ListUnverifiedIntervals())

@@ -75,7 +75,6 @@ type Archive struct {
 	options            Options
 	index              *index
 	fileCache          *indexfile.Cache
-	progress           jobProgress
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter

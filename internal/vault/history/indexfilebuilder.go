@@ -36,11 +36,11 @@ func (v *verifier) MaintainIndexFiles(ctx context.Context, timeLimit time.Durati
 	for deadline := v.options.Clock.Monotonic() + timeLimit; v.options.Clock.Monotonic() < deadline; {
 		due, isDue := v.findDueInterval()
 		if !isDue {
-			v.archive.progress.finishJob(v.number, JobIndexFiles)
+			v.progress.updateJob(jobIndexFiles, 0)
 			return v.deleteFiledRecords(ctx)
 		}
 		_, last := v.chain.getCommitted()
-		v.archive.progress.updateJob(v.number, JobIndexFiles, last+1-due.first)
+		v.progress.updateJob(jobIndexFiles, last+1-due.first)
 		// The state does not tell the segments of an unfinished image from those of an aborted one.
 		if v.segments.unfinishedImageCount.Load() > 0 {
 			break

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -134,10 +135,13 @@ func (s *segmentStore) openFile(ctx context.Context, name indexFileName) (*inter
 
 // replaceFile requires maintenanceMutex once the shard is published. Either argument may be nil.
 func (s *segmentStore) replaceFile(removed, added *intervalFile) {
-	files := slices.DeleteFunc(append(slices.Clone(s.listFiles()), added), func(file *intervalFile) bool { return file == nil || file == removed })
-	slices.SortFunc(files, func(left, right *intervalFile) int {
-		return cmp.Compare(left.Interval.GetFirstManifest(), right.Interval.GetFirstManifest())
-	})
+	files := slices.DeleteFunc(slices.Clone(s.listFiles()), func(file *intervalFile) bool { return file == removed })
+	if added != nil {
+		index := sort.Search(len(files), func(index int) bool {
+			return files[index].Interval.GetFirstManifest() > added.Interval.GetFirstManifest()
+		})
+		files = slices.Insert(files, index, added)
+	}
 	s.files.Store(&files)
 }
 
@@ -146,11 +150,17 @@ type manifestRange struct{ first, last uint64 }
 
 // listUnfiledRanges returns the manifests in [first, last] that no index file covers.
 func (s *segmentStore) listUnfiledRanges(first, last uint64) (ranges []manifestRange) {
+	addRange := func(end uint64) {
+		if first <= end {
+			ranges = append(ranges, manifestRange{first, end})
+		}
+	}
 	for _, file := range s.listFiles() {
-		ranges = append(ranges, manifestRange{first, min(file.Interval.GetFirstManifest()-1, last)})
+		addRange(min(file.Interval.GetFirstManifest()-1, last))
 		first = max(first, file.Interval.GetLastManifest()+1)
 	}
-	return slices.DeleteFunc(append(ranges, manifestRange{first, last}), func(each manifestRange) bool { return each.first > each.last })
+	addRange(last)
+	return ranges
 }
 
 // collectFiledSegments returns the IDs of the segments whose records readers take from index files.

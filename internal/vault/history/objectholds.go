@@ -109,7 +109,7 @@ func (h *holdApplier) visitManifests(ctx context.Context, numbers []uint64, isHe
 			}
 		}
 		remainingCount -= len(batch)
-		h.archive.progress.updateJob(h.number, JobLegalHolds, uint64(remainingCount))
+		h.progress.updateJob(jobLegalHolds, uint64(remainingCount))
 	}
 	if err := h.setFileHolds(ctx, isHeld); err != nil {
 		return err
@@ -128,6 +128,9 @@ func (h *holdApplier) setFileHolds(ctx context.Context, isHeld bool) error {
 		return h.segments.releaseFileHolds(ctx)
 	}
 	files := h.segments.listFiles()
+	if slices.Equal(files, h.cursor.heldFiles) {
+		return nil
+	}
 	added := slices.DeleteFunc(slices.Clone(files), func(file *intervalFile) bool { return slices.Contains(h.cursor.heldFiles, file) })
 	err := visitInParallel(added, func(_ int, file *intervalFile) error {
 		return ignoreDamage(h.options.Store.SetLegalHold(ctx, file.Object, true))

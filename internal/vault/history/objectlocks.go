@@ -40,7 +40,7 @@ func (l *lockExtender) extendLocks(ctx context.Context) error {
 	var unreadableErr error
 	// Most passes end at their first manifest, so the batches start small.
 	for number, batchSize := state.GetFirstManifest(), uint64(1); number <= last; batchSize = min(2*batchSize, maxPassBatchSize) {
-		l.archive.progress.updateJob(l.number, JobLocks, last+1-number)
+		l.progress.updateJob(jobLocks, last+1-number)
 		results := make([]lockResult, min(batchSize, last+1-number))
 		if err := visitInParallel(results, func(index int, _ lockResult) (err error) {
 			results[index], err = l.lockManifest(ctx, state, number+uint64(index), cursor.last)
@@ -63,7 +63,7 @@ func (l *lockExtender) extendLocks(ctx context.Context) error {
 			}
 		}
 	}
-	l.archive.progress.finishJob(l.number, JobLocks)
+	l.progress.updateJob(jobLocks, 0)
 	if unreadableErr == nil {
 		l.nextCheck, l.lockedRetention = l.options.Clock.Monotonic()+retention.LockCheckInterval, state.GetRetention()
 	}

@@ -3,6 +3,8 @@ package history_test
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +87,7 @@ func TestLocksAndHoldsResumeAfterARestartButNotOnCopiedObjects(t *testing.T) {
 			require.NoError(t, f.shard.ExtendRetention(t.Context(), 30*day))
 			require.NoError(t, f.shard.AddLegalHold(t.Context(), "case"))
 			store.runPass(f, 270, pass)
+			require.InDelta(t, 24, slices.Max(slices.Collect(maps.Values(f.shard.CountRemainingManifests()))), 4)
 			require.Less(t, store.runPass(f, 1000, pass), 60)
 			store.requireProtected(f, true)
 			require.Less(t, store.runPass(f, 1000, pass), 5)

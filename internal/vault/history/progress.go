@@ -7,38 +7,31 @@ import (
 
 // The names of the background jobs that visit a shard's manifests.
 const (
-	JobIndexFiles   = "index_files"
-	JobLocks        = "locks"
-	JobLegalHolds   = "legal_holds"
-	JobVerification = "verification"
+	jobIndexFiles   = "index_files"
+	jobLocks        = "locks"
+	jobLegalHolds   = "legal_holds"
+	jobVerification = "verification"
 )
 
-// Job is one shard's background job.
-type Job struct {
-	Shard uint32
-	Name  string
-}
-
-// jobProgress is safe for concurrent use, and its zero value is ready to use.
+// jobProgress is that of one shard. It is safe for concurrent use.
 type jobProgress struct {
 	mutex           sync.Mutex
-	remainingCounts map[Job]uint64
+	remainingCounts map[string]uint64
 }
 
-func (p *jobProgress) updateJob(shard uint32, name string, remainingCount uint64) {
+func newJobProgress() *jobProgress {
+	return &jobProgress{remainingCounts: map[string]uint64{jobIndexFiles: 0, jobLocks: 0, jobLegalHolds: 0, jobVerification: 0}}
+}
+
+func (p *jobProgress) updateJob(name string, remainingCount uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.remainingCounts == nil {
-		p.remainingCounts = map[Job]uint64{}
-	}
-	p.remainingCounts[Job{shard, name}] = remainingCount
+	p.remainingCounts[name] = remainingCount
 }
 
-func (p *jobProgress) finishJob(shard uint32, name string) { p.updateJob(shard, name, 0) }
-
-// CountRemainingManifests returns the manifests that each job has yet to visit in its current pass.
-func (a *Archive) CountRemainingManifests() map[Job]uint64 {
-	a.progress.mutex.Lock()
-	defer a.progress.mutex.Unlock()
-	return maps.Clone(a.progress.remainingCounts)
+// CountRemainingManifests returns, by job, the manifests that it has yet to visit in its current pass.
+func (s *Shard) CountRemainingManifests() map[string]uint64 {
+	s.progress.mutex.Lock()
+	defer s.progress.mutex.Unlock()
+	return maps.Clone(s.progress.remainingCounts)
 }

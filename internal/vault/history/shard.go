@@ -43,10 +43,11 @@ type Shard struct {
 
 // shardContext is the constant environment of a shard's components.
 type shardContext struct {
-	archive *Archive
-	options *Options
-	number  uint32
-	logger  *slog.Logger
+	archive  *Archive
+	options  *Options
+	number   uint32
+	logger   *slog.Logger
+	progress *jobProgress
 }
 
 // Reader answers queries about one shard's history. It is safe for concurrent use, and signs nothing.
@@ -67,7 +68,7 @@ func (r *Reader) GetState() *vaultpb.ShardState { return r.chain.getState() }
 
 // newShard returns a shard whose chain continues newest at nextNumber.
 func (a *Archive) newShard(number uint32, lastRecorded time.Time, newest *signedManifest, nextNumber uint64) *Shard {
-	base := shardContext{archive: a, options: &a.options, number: number, logger: a.options.Logger.With("shard", number)}
+	base := shardContext{archive: a, options: &a.options, number: number, logger: a.options.Logger.With("shard", number), progress: newJobProgress()}
 	guard := retention.NewGuard(a.options.Clock, lastRecorded, time.Duration(newest.GetState().GetUnmeasuredClockAdvance()))
 	chain := &manifestChain{shardContext: base, guard: guard, newest: newest, nextNumber: nextNumber}
 	chain.publishState(func() { chain.committed = newest.GetState() })

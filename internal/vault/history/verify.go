@@ -178,7 +178,7 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 		return fmt.Errorf("verify: shard=%d first_manifest=%d: %w", v.number, first, err)
 	}
 	v.dueManifestCount -= float64(count)
-	v.archive.progress.updateJob(v.number, JobVerification, last+1-first-count)
+	v.progress.updateJob(jobVerification, last+1-first-count)
 	return v.archive.index.setCounter(v.number, counterVerifiedManifest, first+count-1)
 }
 

@@ -353,8 +353,10 @@ type ShardStatus struct {
 	FutureEntryCount    uint64      `protobuf:"varint,11,opt,name=future_entry_count,json=futureEntryCount,proto3" json:"future_entry_count,omitempty"`
 	LateEntryCount      uint64      `protobuf:"varint,12,opt,name=late_entry_count,json=lateEntryCount,proto3" json:"late_entry_count,omitempty"`
 	UnverifiedIntervals []*Interval `protobuf:"bytes,15,rep,name=unverified_intervals,json=unverifiedIntervals,proto3" json:"unverified_intervals,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The manifests that each background job has yet to visit in its current pass, by the job's name.
+	RemainingManifests map[string]uint64 `protobuf:"bytes,16,rep,name=remaining_manifests,json=remainingManifests,proto3" json:"remaining_manifests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -474,6 +476,13 @@ func (x *ShardStatus) GetLateEntryCount() uint64 {
 func (x *ShardStatus) GetUnverifiedIntervals() []*Interval {
 	if x != nil {
 		return x.UnverifiedIntervals
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetRemainingManifests() map[string]uint64 {
+	if x != nil {
+		return x.RemainingManifests
 	}
 	return nil
 }
@@ -1216,7 +1225,7 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x14restorable_intervals\x18\a \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13restorableIntervals\x12/\n" +
 	"\x06alarms\x18\b \x03(\v2\x17.tessaly.vault.v1.AlarmR\x06alarms\x125\n" +
 	"\x06shards\x18\t \x03(\v2\x1d.tessaly.vault.v1.ShardStatusR\x06shards\x12M\n" +
-	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\"\xbd\x04\n" +
+	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\"\xec\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +
@@ -1232,7 +1241,11 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"legalHolds\x12,\n" +
 	"\x12future_entry_count\x18\v \x01(\x04R\x10futureEntryCount\x12(\n" +
 	"\x10late_entry_count\x18\f \x01(\x04R\x0elateEntryCount\x12M\n" +
-	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\"j\n" +
+	"\x14unverified_intervals\x18\x0f \x03(\v2\x1a.tessaly.vault.v1.IntervalR\x13unverifiedIntervals\x12f\n" +
+	"\x13remaining_manifests\x18\x10 \x03(\v25.tessaly.vault.v1.ShardStatus.RemainingManifestsEntryR\x12remainingManifests\x1aE\n" +
+	"\x17RemainingManifestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
 	"\bInterval\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x9a\x02\n" +
@@ -1324,7 +1337,7 @@ func file_api_tessaly_vault_v1_vault_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_vault_v1_vault_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tessaly_vault_v1_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_tessaly_vault_v1_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_tessaly_vault_v1_vault_proto_goTypes = []any{
 	(GapReason)(0),                   // 0: tessaly.vault.v1.GapReason
 	(AlarmType)(0),                   // 1: tessaly.vault.v1.AlarmType
@@ -1344,53 +1357,55 @@ var file_api_tessaly_vault_v1_vault_proto_goTypes = []any{
 	(*AcceptCommitTimesRequest)(nil), // 15: tessaly.vault.v1.AcceptCommitTimesRequest
 	(*OpenEpochRequest)(nil),         // 16: tessaly.vault.v1.OpenEpochRequest
 	(*PolicyResponse)(nil),           // 17: tessaly.vault.v1.PolicyResponse
-	(*timestamppb.Timestamp)(nil),    // 18: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 19: google.protobuf.Duration
+	nil,                              // 18: tessaly.vault.v1.ShardStatus.RemainingManifestsEntry
+	(*timestamppb.Timestamp)(nil),    // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
 }
 var file_api_tessaly_vault_v1_vault_proto_depIdxs = []int32{
-	18, // 0: tessaly.vault.v1.GetStatusResponse.archived_through:type_name -> google.protobuf.Timestamp
-	19, // 1: tessaly.vault.v1.GetStatusResponse.lag:type_name -> google.protobuf.Duration
+	19, // 0: tessaly.vault.v1.GetStatusResponse.archived_through:type_name -> google.protobuf.Timestamp
+	20, // 1: tessaly.vault.v1.GetStatusResponse.lag:type_name -> google.protobuf.Duration
 	6,  // 2: tessaly.vault.v1.GetStatusResponse.gaps:type_name -> tessaly.vault.v1.Gap
 	5,  // 3: tessaly.vault.v1.GetStatusResponse.restorable_intervals:type_name -> tessaly.vault.v1.Interval
 	7,  // 4: tessaly.vault.v1.GetStatusResponse.alarms:type_name -> tessaly.vault.v1.Alarm
 	4,  // 5: tessaly.vault.v1.GetStatusResponse.shards:type_name -> tessaly.vault.v1.ShardStatus
 	5,  // 6: tessaly.vault.v1.GetStatusResponse.unverified_intervals:type_name -> tessaly.vault.v1.Interval
-	18, // 7: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
+	19, // 7: tessaly.vault.v1.ShardStatus.archived_through:type_name -> google.protobuf.Timestamp
 	5,  // 8: tessaly.vault.v1.ShardStatus.restorable_intervals:type_name -> tessaly.vault.v1.Interval
-	19, // 9: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
+	20, // 9: tessaly.vault.v1.ShardStatus.retention:type_name -> google.protobuf.Duration
 	5,  // 10: tessaly.vault.v1.ShardStatus.unverified_intervals:type_name -> tessaly.vault.v1.Interval
-	18, // 11: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
-	18, // 12: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
-	0,  // 13: tessaly.vault.v1.Gap.reason:type_name -> tessaly.vault.v1.GapReason
-	18, // 14: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
-	18, // 15: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
-	1,  // 16: tessaly.vault.v1.Alarm.type:type_name -> tessaly.vault.v1.AlarmType
-	10, // 17: tessaly.vault.v1.VerifyResponse.shards:type_name -> tessaly.vault.v1.ShardVerification
-	11, // 18: tessaly.vault.v1.ShardVerification.damage:type_name -> tessaly.vault.v1.Damage
-	6,  // 19: tessaly.vault.v1.ShardVerification.gaps:type_name -> tessaly.vault.v1.Gap
-	19, // 20: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
-	18, // 21: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 22: tessaly.vault.v1.VaultService.GetStatus:input_type -> tessaly.vault.v1.GetStatusRequest
-	8,  // 23: tessaly.vault.v1.VaultService.Verify:input_type -> tessaly.vault.v1.VerifyRequest
-	12, // 24: tessaly.vault.v1.VaultService.ExtendRetention:input_type -> tessaly.vault.v1.ExtendRetentionRequest
-	13, // 25: tessaly.vault.v1.VaultService.AddLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
-	13, // 26: tessaly.vault.v1.VaultService.ReleaseLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
-	14, // 27: tessaly.vault.v1.VaultService.ConfirmClock:input_type -> tessaly.vault.v1.ConfirmClockRequest
-	15, // 28: tessaly.vault.v1.VaultService.AcceptCommitTimes:input_type -> tessaly.vault.v1.AcceptCommitTimesRequest
-	16, // 29: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
-	3,  // 30: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
-	9,  // 31: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
-	17, // 32: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 33: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 34: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 35: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 36: tessaly.vault.v1.VaultService.AcceptCommitTimes:output_type -> tessaly.vault.v1.PolicyResponse
-	17, // 37: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 11: tessaly.vault.v1.ShardStatus.remaining_manifests:type_name -> tessaly.vault.v1.ShardStatus.RemainingManifestsEntry
+	19, // 12: tessaly.vault.v1.Interval.start:type_name -> google.protobuf.Timestamp
+	19, // 13: tessaly.vault.v1.Interval.end:type_name -> google.protobuf.Timestamp
+	0,  // 14: tessaly.vault.v1.Gap.reason:type_name -> tessaly.vault.v1.GapReason
+	19, // 15: tessaly.vault.v1.Gap.start:type_name -> google.protobuf.Timestamp
+	19, // 16: tessaly.vault.v1.Gap.end:type_name -> google.protobuf.Timestamp
+	1,  // 17: tessaly.vault.v1.Alarm.type:type_name -> tessaly.vault.v1.AlarmType
+	10, // 18: tessaly.vault.v1.VerifyResponse.shards:type_name -> tessaly.vault.v1.ShardVerification
+	11, // 19: tessaly.vault.v1.ShardVerification.damage:type_name -> tessaly.vault.v1.Damage
+	6,  // 20: tessaly.vault.v1.ShardVerification.gaps:type_name -> tessaly.vault.v1.Gap
+	20, // 21: tessaly.vault.v1.ExtendRetentionRequest.retention:type_name -> google.protobuf.Duration
+	19, // 22: tessaly.vault.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 23: tessaly.vault.v1.VaultService.GetStatus:input_type -> tessaly.vault.v1.GetStatusRequest
+	8,  // 24: tessaly.vault.v1.VaultService.Verify:input_type -> tessaly.vault.v1.VerifyRequest
+	12, // 25: tessaly.vault.v1.VaultService.ExtendRetention:input_type -> tessaly.vault.v1.ExtendRetentionRequest
+	13, // 26: tessaly.vault.v1.VaultService.AddLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
+	13, // 27: tessaly.vault.v1.VaultService.ReleaseLegalHold:input_type -> tessaly.vault.v1.LegalHoldRequest
+	14, // 28: tessaly.vault.v1.VaultService.ConfirmClock:input_type -> tessaly.vault.v1.ConfirmClockRequest
+	15, // 29: tessaly.vault.v1.VaultService.AcceptCommitTimes:input_type -> tessaly.vault.v1.AcceptCommitTimesRequest
+	16, // 30: tessaly.vault.v1.VaultService.OpenEpoch:input_type -> tessaly.vault.v1.OpenEpochRequest
+	3,  // 31: tessaly.vault.v1.VaultService.GetStatus:output_type -> tessaly.vault.v1.GetStatusResponse
+	9,  // 32: tessaly.vault.v1.VaultService.Verify:output_type -> tessaly.vault.v1.VerifyResponse
+	17, // 33: tessaly.vault.v1.VaultService.ExtendRetention:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 34: tessaly.vault.v1.VaultService.AddLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 35: tessaly.vault.v1.VaultService.ReleaseLegalHold:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 36: tessaly.vault.v1.VaultService.ConfirmClock:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 37: tessaly.vault.v1.VaultService.AcceptCommitTimes:output_type -> tessaly.vault.v1.PolicyResponse
+	17, // 38: tessaly.vault.v1.VaultService.OpenEpoch:output_type -> tessaly.vault.v1.PolicyResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_vault_proto_init() }
@@ -1405,7 +1420,7 @@ func file_api_tessaly_vault_v1_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_vault_proto_rawDesc), len(file_api_tessaly_vault_v1_vault_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
