@@ -17,6 +17,7 @@ const (
 	Linearizability   = "linearizability"
 	Revocation        = "revocation"
 	AdminRevocation   = "admin_revocation"
+	ParentRevocation  = "parent_revocation"
 	FalseInvalid      = "false_invalid"
 	Expiry            = "expiry"
 	Idempotence       = "idempotence"
@@ -80,6 +81,7 @@ func CheckHistory(recorded *history.History) []Result {
 		{Linearizability, checkLinearizability},
 		{Revocation, checkRevocation},
 		{AdminRevocation, checkAdminRevocation},
+		{ParentRevocation, checkParentRevocation},
 		{FalseInvalid, checkFalseInvalid},
 		{Expiry, checkExpiry},
 		{Idempotence, checkIdempotence},

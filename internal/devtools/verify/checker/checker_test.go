@@ -339,6 +339,23 @@ func TestAdminRevocation(t *testing.T) {
 	})
 }
 
+func TestParentRevocation(t *testing.T) {
+	useAroundRevocation := func(start int, kind history.Kind, state history.State) func(*script) {
+		return func(s *script) {
+			s.add(30, 40, history.RevokeParent, history.Request{TokenID: "parent"})
+			s.add(start, start+1, kind, history.Request{TokenID: "parent", NewTokenID: "child"}).Result.State = state
+		}
+	}
+	runScripts(t, map[string]scriptCase{
+		"invalid before":  {useAroundRevocation(28, history.CheckChild, history.StateAbsent), []string{ParentRevocation}},
+		"valid during":    {build: useAroundRevocation(40, history.CheckChild, history.StateActive)},
+		"valid after":     {useAroundRevocation(41, history.CheckChild, history.StateActive), []string{ParentRevocation}},
+		"revoked after":   {build: useAroundRevocation(41, history.CheckChild, history.StateRevoked)},
+		"obtained during": {build: useAroundRevocation(40, history.ObtainChild, "")},
+		"obtained after":  {useAroundRevocation(41, history.ObtainChild, ""), []string{ParentRevocation}},
+	})
+}
+
 func TestAttemptExpiry(t *testing.T) {
 	commitWithAge := func(age int, clockOffset time.Duration) func(*script) {
 		return func(s *script) {

@@ -46,6 +46,11 @@ const (
 	UseAdminToken Kind = "use_admin_token"
 	// FindLastAdminWrite reads the latest CommitTime among the writes of the admin token TokenID. It is zero if there is none.
 	FindLastAdminWrite Kind = "find_last_admin_write"
+	// ObtainChild obtains NewTokenID with the client secret or federation rule TokenID, and CheckChild checks it. RevokeParent spans
+	// all attempts to revoke TokenID.
+	ObtainChild  Kind = "obtain_child"
+	CheckChild   Kind = "check_child"
+	RevokeParent Kind = "revoke_parent"
 	// OpenRestore spans all attempts to open the job for Prefix and TargetTime.
 	OpenRestore Kind = "open_restore"
 	// ApplyRestore spans from the job's first approval to the status that reports it finished.

@@ -59,11 +59,12 @@ type Workload struct {
 	// Each running procedure holds one unit of procedures; see SuspendProcedures.
 	procedures *semaphore.Weighted
 
-	accounts    accountPool
-	ledger      ledger
-	expiring    expiringTokens
-	valueCount  atomic.Uint64
-	workerCount atomic.Uint64
+	accounts        accountPool
+	ledger          ledger
+	expiring        expiringTokens
+	earlierChildren childList
+	valueCount      atomic.Uint64
+	workerCount     atomic.Uint64
 }
 
 // New returns a workload that has sent nothing. The caller closes it.
@@ -141,6 +142,8 @@ func (w *Workload) Run(ctx context.Context, stop <-chan struct{}) {
 	}
 	repeat(nil, expiredAttemptInterval, (*worker).sendExpiredAttempt)
 	repeat(nil, retryInterval, w.guardProcedure((*worker).runAdminRound))
+	repeat(nil, parentInterval, w.guardProcedure((*worker).runParentRound))
+	repeat(nil, retryInterval, (*worker).checkEarlierChild)
 	workers.Wait()
 }
 
