@@ -69,7 +69,7 @@ func (r *Reader) scanRows(ctx context.Context, keys keyRange, sequences []uint64
 		needed.extendTo(snapshots[index].base, sequence)
 	}
 	if len(sequences) == 0 {
-		needed = allSequences
+		needed = sequenceRange{r.firstSequence, math.MaxUint64}
 	}
 	iterator, err := r.openView(ctx, before, keys, needed)
 	if err != nil {

@@ -60,7 +60,7 @@ func BenchmarkFourteenDays(b *testing.B) {
 	recent := &recentSegmentStore{Store: bucket.store, segments: map[string][]byte{}}
 	h := &emulatedHistory{fixture: newFixture(b, 1, func(options *history.Options) {
 		options.FS, options.Directory, options.Store = vfs.Default, b.TempDir(), recent
-		options.ManifestsPerIndexFile, options.IndexCacheBytes = segmentsPerHour, 1<<30
+		options.ManifestsPerIndexFile, options.IndexCacheBytes = segmentsPerHour, 2<<30
 		options.Clock.(*historytest.Clock).Jump(time.Since(options.Clock.Now()) - emulatedHourCount*time.Hour)
 	})}
 	h.head, h.start = h.log.GetHead(), h.clock.Now()

@@ -20,10 +20,7 @@ import (
 // sequenceRange holds the sequences in [first, last].
 type sequenceRange struct{ first, last uint64 }
 
-var (
-	allSequences = sequenceRange{0, math.MaxUint64}
-	noSequences  = sequenceRange{math.MaxUint64, 0}
-)
+var noSequences = sequenceRange{math.MaxUint64, 0}
 
 func (r sequenceRange) overlaps(other sequenceRange) bool {
 	return max(r.first, other.first) <= min(r.last, other.last)

@@ -166,19 +166,19 @@ func (r *Reader) ScanKeyHistory(ctx context.Context, key []byte) iter.Seq2[*Vers
 	return NewScan(func(emit func(*Version) error) error {
 		state := r.GetState()
 		return r.scanRows(ctx, r.selectRow(key), nil, func(c *cursor, _ []snapshot) error {
-			return c.readHistory(state, emit)
+			return r.readHistory(c, state, emit)
 		})
 	})
 }
 
 // readHistory emits the versions of the current row, as ScanKeyHistory describes them.
-func (c *cursor) readHistory(state *vaultpb.ShardState, emit func(*Version) error) error {
+func (r *Reader) readHistory(c *cursor, state *vaultpb.ShardState, emit func(*Version) error) error {
 	var image *Version
 	for _, inRow := c.getStamp(); inRow; _, inRow = c.getStamp() {
 		version, err := c.readVersion()
 		if c.step(); err != nil {
 			return err
-		} else if !isArchived(state, version) {
+		} else if !r.isInHistory(state, version) {
 			continue
 		}
 		if image != nil && !version.hasValueOf(image) {

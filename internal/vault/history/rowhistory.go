@@ -29,6 +29,24 @@ type RowHistory struct {
 	Versions iter.Seq2[*Version, error]
 }
 
+// SelectHistorySince returns a reader whose histories of rows start at the last image before commitTime, as if everything
+// earlier had expired. Their cost then does not grow with the retention. It returns r if there is no such image, or the
+// history has a gap, across which an earlier version can return.
+func (r *Reader) SelectHistorySince(commitTime int64) *Reader {
+	state := r.GetState()
+	for _, image := range slices.Backward(state.GetImages()) {
+		if position := image.GetPosition(); len(state.GetExtents()) == 1 && image.GetChecked() && position.GetCommitTime() < commitTime {
+			return &Reader{shardContext: r.shardContext, chain: r.chain, segments: r.segments, recent: r.recent, firstSequence: position.GetSequence()}
+		}
+	}
+	return r
+}
+
+// isInHistory is isArchived from firstSequence on.
+func (r *Reader) isInHistory(state *vaultpb.ShardState, version *Version) bool {
+	return version.Sequence >= r.firstSequence && isArchived(state, version)
+}
+
 // ScanKindHistories yields the rows of an indexed kind that is not restorable, after a position that may be empty.
 func (r *Reader) ScanKindHistories(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[RowHistory, error] {
 	start := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
@@ -57,7 +75,7 @@ func (r *Reader) ScanRecordHistories(ctx context.Context, names NameRange, after
 
 func (r *Reader) scanHistories(ctx context.Context, start, end, after []byte) iter.Seq2[RowHistory, error] {
 	return NewScan(func(emit func(RowHistory) error) error {
-		return r.emitHistories(ctx, keyRange{start: start, end: end}, allSequences, after, emit)
+		return r.emitHistories(ctx, keyRange{start: start, end: end}, sequenceRange{r.firstSequence, math.MaxUint64}, after, emit)
 	})
 }
 
@@ -81,7 +99,7 @@ func (r *Reader) emitHistories(ctx context.Context, keys keyRange, sequences seq
 		if logentry.IsDocument(logentry.KindOf(key)) {
 			return nil
 		}
-		versions := NewScan(func(emit func(*Version) error) error { return c.readHistory(state, emit) })
+		versions := NewScan(func(emit func(*Version) error) error { return r.readHistory(c, state, emit) })
 		return emit(RowHistory{Position: bytes.Clone(c.row), Key: key, Versions: versions})
 	})
 }
@@ -128,7 +146,7 @@ func (r *Reader) readOldestWindow(ctx context.Context, state *vaultpb.ShardState
 			version, err := c.readVersion()
 			if err != nil {
 				return err
-			} else if !isArchived(state, version) {
+			} else if !r.isInHistory(state, version) {
 				continue
 			}
 			if byteCount >= maxHistoryWindowBytes {

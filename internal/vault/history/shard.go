@@ -57,6 +57,8 @@ type Reader struct {
 	segments *segmentStore
 	recent   *recentPositions
 	lost     lostHistory
+	// firstSequence is where the histories of rows start. It is zero except in the result of SelectHistorySince.
+	firstSequence uint64
 }
 
 // GetNumber returns the shard's number.

@@ -55,7 +55,9 @@ func mayBeDuplicate(version *history.Version) bool {
 // revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
 // cover, in name order, then the other tokens that it revoked by ID, and then those that it revoked only by SHA-256.
 type revocationLister struct {
-	shard   *history.Shard
+	shard *history.Shard
+	// rows omits the versions from before the interval that an image summarizes. All of those are trusted.
+	rows    *history.Reader
 	request *vaultv1.ListRevocationsRequest
 	// archivedSequence is the head from before any row was read.
 	archivedSequence uint64
@@ -88,7 +90,7 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRe
 	if commitTime := shard.GetHead().GetCommitTime(); commitTime != 0 {
 		page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
 	}
-	l.pages = &pageBuilder{page: page}
+	l.rows, l.pages = shard.SelectHistorySince(convertTime(request.GetStartTime())), &pageBuilder{page: page}
 	phase, after := byte(phaseNames), request.GetPageToken()
 	if len(after) > 0 {
 		phase, after = after[0], after[1:]
@@ -135,9 +137,12 @@ func (l *revocationLister) isSuspect(version *history.Version) bool {
 
 // scanWrites yields at least the rows of a kind that were written in the interval.
 func (l *revocationLister) scanWrites(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[history.RowHistory, error] {
-	// Sub saturates, and UnixNano overflows.
-	start, end := l.request.GetStartTime().AsTime().Sub(time.Unix(0, 0)), l.request.GetEndTime().AsTime().Sub(time.Unix(0, 0))
-	return l.shard.ScanKindWrites(ctx, kind, max(int64(start), 0), int64(end), after)
+	return l.shard.ScanKindWrites(ctx, kind, convertTime(l.request.GetStartTime()), convertTime(l.request.GetEndTime()), after)
+}
+
+// convertTime returns the nearest possible commit time. Sub saturates, whereas UnixNano overflows.
+func convertTime(instant *timestamppb.Timestamp) int64 {
+	return max(int64(instant.AsTime().Sub(time.Unix(0, 0))), 0)
 }
 
 // findListedVersion returns the newest version for which isSuspect holds, or nil.
@@ -176,7 +181,7 @@ func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
 
 func (l *revocationLister) readPrefixRevocations(ctx context.Context) (map[string][]revocationVersion, error) {
 	byPrefix := map[string][]revocationVersion{}
-	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindPrefixRevocation, nil) {
+	for row, err := range l.rows.ScanKindHistories(ctx, logentry.KindPrefixRevocation, nil) {
 		if err == nil {
 			byPrefix[string(row.Key[1:])], err = l.readRevocations(row.Versions)
 		}
@@ -191,9 +196,9 @@ func (l *revocationLister) readPrefixRevocations(ctx context.Context) (map[strin
 func (l *revocationLister) getNameHistory(ctx context.Context, name string) (*nameHistory, error) {
 	read, _ := l.names.LoadOrStore(name, sync.OnceValues(func() (result *nameHistory, err error) {
 		result = new(nameHistory)
-		result.revocations, err = l.readRevocations(l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountRevocation, name)))
+		result.revocations, err = l.readRevocations(l.rows.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountRevocation, name)))
 		if err == nil {
-			result.tokenRevocations, err = l.readRevocations(l.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountTokensRevocation, name)))
+			result.tokenRevocations, err = l.readRevocations(l.rows.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountTokensRevocation, name)))
 		}
 		if err == nil {
 			result.accounts, err = l.replayAccounts(ctx, name, result.revocations)
@@ -243,7 +248,7 @@ func (l *revocationLister) isDuplicate(candidate, original *history.Version) boo
 // listByName continues each range after the last row of the one before, so that overlapping ranges list no record twice.
 func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
 	for _, names := range l.ranges {
-		for row, err := range l.shard.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
+		for row, err := range l.rows.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
 			var read recordReader
 			if err == nil {
 				read, err = l.prepareCoveredRecord(row)
@@ -299,13 +304,13 @@ func (l *revocationLister) readRevokedID(ctx context.Context, revocation *histor
 	if err != nil || key.TokenID.IsWildcardID() {
 		return nil, err
 	}
-	marker, err := l.shard.FindMarker(ctx, key.TokenID)
+	marker, err := l.rows.FindMarker(ctx, key.TokenID)
 	if err != nil {
 		return nil, err
 	}
 	record := &vaultv1.RevokedRecord{Account: marker.GetAccount(), AccountUid: marker.GetAccountUid(), TokenId: key.TokenID.String(), SkipReason: skipNeverIssued}
 	if marker.GetAccount() != "" {
-		newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
+		newest, err := l.rows.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), key.TokenID))
 		if err != nil {
 			return nil, err
 		} else if newest != nil {
@@ -318,7 +323,7 @@ func (l *revocationLister) readRevokedID(ctx context.Context, revocation *histor
 
 // readHistory is for the revocations of one ID, which have few versions. It omits the duplicates of listed ones.
 func (l *revocationLister) readHistory(ctx context.Context, key []byte) (versions []*history.Version, err error) {
-	for version, err := range l.shard.ScanKeyHistory(ctx, key) {
+	for version, err := range l.rows.ScanKeyHistory(ctx, key) {
 		if err != nil {
 			return nil, err
 		}
@@ -385,8 +390,8 @@ func (l *revocationLister) readAccount(ctx context.Context, name string) (*vault
 	if account == nil {
 		return nil, err
 	}
-	fields, err := account.replayFields(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)),
-		l.shard.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.newOriginClassifier(ctx))
+	fields, err := account.replayFields(l.rows.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)),
+		l.rows.ScanKeyHistoryForward(ctx, logentry.OwnerKey(logentry.KindAccountDocument, name, account.uid)), l.newOriginClassifier(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -410,7 +415,7 @@ func (l *revocationLister) readAccount(ctx context.Context, name string) (*vault
 
 // replayAccounts does not count it as a deletion that a reissue, which may be incomplete or rolled back, has replaced a revoked account.
 func (l *revocationLister) replayAccounts(ctx context.Context, name string, revocations []revocationVersion) ([]*trustedAccount, error) {
-	accounts, err := replayAccounts(l.shard.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.newOriginClassifier(ctx))
+	accounts, err := replayAccounts(l.rows.ScanKeyHistoryForward(ctx, logentry.NameKey(logentry.KindAccount, name)), l.newOriginClassifier(ctx))
 	for _, account := range accounts {
 		if account.successor == nil || account.isStored && account.skipReason != skipDeleted {
 			continue
@@ -477,8 +482,8 @@ func (l *revocationLister) readToken(ctx context.Context, newest *history.Versio
 		CreateTime: timestamppb.New(time.Unix(0, row.GetCreateTime())), RevocationsPerMinute: row.GetRevocationsPerMinute(), WriteBytesPerMinute: row.GetWriteBytesPerMinute(),
 		ClientSecret: row.GetClientSecret(), ParentTokenId: row.FormatParentID(),
 	}
-	trusted, err := replayToken(l.shard.ScanKeyHistoryForward(ctx, newest.Key),
-		l.shard.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
+	trusted, err := replayToken(l.rows.ScanKeyHistoryForward(ctx, newest.Key),
+		l.rows.ScanKeyHistoryForward(ctx, logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID)), l.newOriginClassifier(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 	if len(digests) == 0 {
 		return err
 	}
-	for row, err := range l.shard.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
+	for row, err := range l.rows.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
 		var key logentry.Key
 		if err == nil {
 			key, err = logentry.ParseKey(row.Key)
@@ -60,11 +60,11 @@ func (l *revocationLister) collectListedDigests(ctx context.Context) (map[token.
 }
 
 func (l *revocationLister) readTokenOfWildcard(ctx context.Context, id token.ID) (*vaultv1.RevokedRecord, error) {
-	marker, err := l.shard.FindMarker(ctx, id)
+	marker, err := l.rows.FindMarker(ctx, id)
 	if err != nil || marker.GetAccount() == "" {
 		return nil, err
 	}
-	newest, err := l.shard.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
+	newest, err := l.rows.FindNewestValue(ctx, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id))
 	if newest == nil {
 		return nil, err
 	}
