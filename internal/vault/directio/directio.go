@@ -5,11 +5,19 @@
 package directio
 
 import (
+	"context"
 	"errors"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
+
+// maxQueuedBytes bounds the process's writes in progress. That much keeps a disk busy. More only lengthens its queue, in
+// which every fsync on that disk waits. See journal/bulk-work.md.
+const maxQueuedBytes = 1 << 20
+
+var queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
 
 // file is not safe for concurrent use.
 type file struct {
@@ -27,6 +35,9 @@ func Wrap(opened vfs.File) vfs.File {
 }
 
 func (f *file) Write(data []byte) (int, error) {
+	weight := int64(min(len(data), maxQueuedBytes))
+	_ = queuedBytes.Acquire(context.Background(), weight) // Only the context could fail it.
+	defer queuedBytes.Release(weight)
 	count, err := f.File.Write(data)
 	if !f.fallBack(err) {
 		return count, err
