@@ -115,7 +115,8 @@ func (l *leader) queueJob(added *job) {
 
 // queuePacedJob is queueJob on another goroutine, once the job's pacer allows it.
 func (l *leader) queuePacedJob(added *job) {
-	time.AfterFunc(added.Pacer.Reserve(added.PacedBytes), func() { l.queueJob(added) })
+	added.isScheduled = true
+	added.Pacer.Schedule(added.PacedBytes, func() { l.queueJob(added) })
 }
 
 // queueSuccessors queues the next part of each proposed job. Those were admitted with their first part.
@@ -161,6 +162,8 @@ type job struct {
 	outcome registry.Outcome
 	// unreleasedBytes is the job's part of principalUsage.unreleasedBytes.
 	unreleasedBytes int64
+	// isScheduled is set if the job's pacer awaits its end.
+	isScheduled bool
 }
 
 // finish records the job's release or failure. The submission ends with its first failure, or with the release
@@ -168,6 +171,9 @@ type job struct {
 func (j *job) finish(err error) {
 	submitted := j.submission
 	j.addUnreleasedBytes(-j.unreleasedBytes)
+	if j.isScheduled {
+		j.Pacer.Finish(j.PacedBytes)
+	}
 	if (err == nil && j.next != nil) || submitted.isFinished.Swap(true) {
 		return
 	}

@@ -40,6 +40,9 @@ type Controller struct {
 
 	writeCount, writeNanoseconds atomic.Int64
 	writes, scheduler            signal
+	// sampledWriteCount is writeCount at the last sample, and lastWriteTime is when it last differed.
+	sampledWriteCount int64
+	lastWriteTime     time.Duration
 }
 
 // NewController returns a controller without pacers. readClock is monotonic.
@@ -63,8 +66,8 @@ func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown Slowdow
 	return pacer
 }
 
-// AddRequestPacer is AddPacer for work whose caller has a timeout. Its Reserve returns at most maxDelay, and no delay unless
-// the process answers checks.
+// AddRequestPacer is AddPacer for work whose caller has a timeout. Its rate delays work by at most maxDelay, and nothing
+// is delayed unless the process answers checks.
 func (c *Controller) AddRequestPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown, maxDelay time.Duration) *Pacer {
 	pacer := c.AddPacer(minBytesPerSecond, toleratedSlowdown)
 	pacer.maxDelay, pacer.isEnabled = maxDelay, c.hasChecks.Load
@@ -107,9 +110,21 @@ func (c *Controller) adjustRates(scheduler totals, wereChecksDelayed, isOverload
 	isIdle := c.isIdle()
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
 	slowdown := Slowdown{Writes: c.writes.addSample(writes, isIdle), Scheduler: c.scheduler.addSample(scheduler, isIdle)}
+	windowDuration := c.computeWindowDuration(writes.count)
 	for _, pacer := range c.pacers {
-		pacer.adjustRate(slowdown, wereChecksDelayed, isOverloaded)
+		pacer.adjustRate(slowdown, windowDuration, wereChecksDelayed, isOverloaded)
 	}
+}
+
+// computeWindowDuration returns zero unless there are writes to protect, and their baseline is known.
+func (c *Controller) computeWindowDuration(writeCount int64) time.Duration {
+	if writeCount != c.sampledWriteCount {
+		c.sampledWriteCount, c.lastWriteTime = writeCount, c.readClock()
+	}
+	if len(c.writes.idleMeans) == 0 || c.readClock()-c.lastWriteTime > idleTimeout {
+		return 0
+	}
+	return windowFactor*c.writes.computeBaseline() + windowSlack
 }
 
 // totals counts and sums latencies since the process started. Only differences are used, so sum may wrap around.
@@ -136,7 +151,7 @@ type signal struct {
 }
 
 // addSample returns the ratio of the mean latency since the last sample to the baseline, or zero if either is
-// unknown. The baseline is a lower quartile, because a restore tends to follow a burst of writes.
+// unknown.
 func (s *signal) addSample(current totals, isIdle bool) (slowdown float64) {
 	count := current.count - s.previous.count
 	if count < minEventCount {
@@ -149,6 +164,10 @@ func (s *signal) addSample(current totals, isIdle bool) (slowdown float64) {
 	if isIdle || len(s.idleMeans) == 0 {
 		return 0
 	}
-	baseline := slices.Sorted(slices.Values(s.idleMeans))[len(s.idleMeans)/4]
-	return float64(mean-s.slack) / float64(max(baseline, 1))
+	return float64(mean-s.slack) / float64(max(s.computeBaseline(), 1))
+}
+
+// computeBaseline returns a lower quartile, because a restore tends to follow a burst of writes. It needs an idle sample.
+func (s *signal) computeBaseline() time.Duration {
+	return slices.Sorted(slices.Values(s.idleMeans))[len(s.idleMeans)/4]
 }

@@ -26,7 +26,7 @@ type Pacer struct {
 	minRate           float64
 	toleratedSlowdown Slowdown
 	readClock         func() time.Duration
-	// maxDelay bounds the result of Reserve, which is zero while isEnabled, unless nil, returns false.
+	// maxDelay bounds the result of reserveDelay, which is zero while isEnabled, unless nil, returns false.
 	maxDelay  time.Duration
 	isEnabled func() bool
 
@@ -39,6 +39,13 @@ type Pacer struct {
 	// hasDelayed is set if the rate has delayed a caller since the last sample.
 	hasDelayed  bool
 	isThrottled bool
+
+	// windowDuration is zero while the window has no limit.
+	windowDuration  time.Duration
+	unfinishedBytes int
+	waiters         []*waiter
+	// hasFilledWindow is set if work has waited for the window since the last sample.
+	hasFilledWindow bool
 }
 
 // SetThrottled makes the rate fall to its minimum and stay there, or ends that.
@@ -70,9 +77,11 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int, maxDelay time.Duration)
 	}
 }
 
-// Reserve returns the time until work of byteCount may start, which may be negative.
-func (p *Pacer) Reserve(byteCount int) time.Duration {
-	if p.isEnabled != nil && !p.isEnabled() {
+func (p *Pacer) isDisabled() bool { return p.isEnabled != nil && !p.isEnabled() }
+
+// reserveDelay returns the time until the rate allows work of byteCount, which may be negative.
+func (p *Pacer) reserveDelay(byteCount int) time.Duration {
+	if p.isDisabled() {
 		return 0
 	}
 	return p.reserve(byteCount, p.maxDelay)
@@ -99,7 +108,7 @@ func (p *Pacer) isIdle() bool {
 
 // adjustRate raises the rate only while it is the limit, so that it stays near the actual throughput and a
 // decrease takes effect at once.
-func (p *Pacer) adjustRate(slowdown Slowdown, wereChecksDelayed, isOverloaded bool) {
+func (p *Pacer) adjustRate(slowdown Slowdown, windowDuration time.Duration, wereChecksDelayed, isOverloaded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -116,8 +125,8 @@ func (p *Pacer) adjustRate(slowdown Slowdown, wereChecksDelayed, isOverloaded bo
 		p.rate = min(p.rate*rateIncrease, p.minRate)
 	case slowdown.exceeds(p.toleratedSlowdown) || wereChecksDelayed || p.isThrottled:
 		p.rate = max(p.rate*rateDecrease, p.minRate)
-	case p.hasDelayed:
+	case p.hasDelayed && !p.hasFilledWindow:
 		p.rate = max(min(p.rate*rateIncrease, maxBytesPerSecond), p.minRate)
 	}
-	p.hasDelayed = false
+	p.windowDuration, p.hasDelayed, p.hasFilledWindow = windowDuration, false, false
 }

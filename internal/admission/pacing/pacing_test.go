@@ -213,10 +213,10 @@ func TestRequestPacerDelaysOnlyBesideChecksAndWithinItsBound(t *testing.T) {
 	controller := newSimulation().controller
 	pacer := controller.AddRequestPacer(testMinRate, Slowdown{}, 1500*time.Millisecond)
 	for range 3 {
-		require.Zero(t, pacer.Reserve(testMinRate))
+		require.Zero(t, pacer.reserveDelay(testMinRate))
 	}
 	controller.hasChecks.Store(true)
 	for _, expected := range []time.Duration{0, time.Second, 1500 * time.Millisecond, 1500 * time.Millisecond} {
-		require.Equal(t, expected, pacer.Reserve(testMinRate))
+		require.Equal(t, expected, pacer.reserveDelay(testMinRate))
 	}
 }
