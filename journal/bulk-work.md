@@ -47,6 +47,55 @@ It delays a batch by at most 400 ms, so that no client repeats it and its author
 after each 0.5 ms and for at most that long. Unlike `SCHED_IDLE`, this cannot starve a goroutine that holds a lock. Its own gain is not established: the run without it had a busier host.
 Compactions and replica copies were not measured by themselves.
 
+## A disk that is slower than the minimum rate
+
+On another day, revocation p99 was 239 to 254 ms again, and the restore took 11 to 13 s. A separate process timed a synchronous write of 4 KiB every 4 ms. Some seconds into the overwrite, the disk
+fell from about 850 to 550 MB/s, and that write took 100 ms instead of 2. The minimum rate then exceeded what the disk could take. A restore keeps a batch of 2 MiB per shard at the leaders, so up to 72 MiB of it
+waited in the three logs, and a revocation shares their frames. The overload rule did not help: it waits for 64 MiB in the apply queue, or for a stalled log.
+
+| Option | Outcome |
+|---|---|
+| A lower minimum rate | With two thirds of it and smaller batches, revocation p99 was 198 ms. Some disk is slower still. |
+| Batches of 512 KiB | 165 ms, and the restore took 15 s, because each shard has one batch in flight. |
+| A window over the lowest recent commit latency, as in BBR | Not built. In the [restore of 40 GB](full-size-restore.md) the median revocation took 37 ms before it began, so such a window would have been full throughout. |
+| **A window over the writes' baseline (kept)** | See below. |
+
+**A pacer's unreleased bytes are at most its rate times three baselines of the write latency, plus 2 ms.** While commits are faster, nothing changes. When they are slower, the rate falls to what the disk takes, and the
+rest waits outside the log. A part waits for at most 100 ms, so a shard without a quorum cannot stop the others, and about an eighth of the minimum rate remains. Without writes there is no window.
+In the restore of 40 GB, writes were under twice as slow as before it, so the window should not have filled. That run was not repeated.
+
+**The vault has at most 1 MiB of writes in progress.** Each shard wrote 256 KiB by itself. On a disk of the same kind, 36 such writers reached 1.6 and 1.9 GB/s and made the small write take 9 ms in the median.
+Six reached 2.5 GB/s, with 1.5 ms. This matters only where a vault node shares a disk, and its own gain in a restore was not isolated.
+
+Single runs with the load above, in two series between which the check path changed. The disk's state could not be controlled, so its own p99 is given. A *long slice* is `SCHED_BATCH` with 30 ms for the vault's threads, and a *short slice* 0.3 ms for the stores'.
+
+| Variant | Disk p99 | Check p99 | Revocation p50 / p99 | Restore, s | vCPU wait, s |
+|---|---|---|---|---|---|
+| No window | 52 | 18 | 25 / 111 | 6.9 | 2 |
+| No window, traced | 94 | 44 | 45 / 245 | 12 | 42 |
+| No window, long slice | 103 | 18 | 60 / 254 | 13 | 4 |
+| No window, on tmpfs, the vault off the proxy's cores, traced | | 28 | 16 / 38 | 6.6 | 27 |
+| Second series: no window | 98 | 49 | 37 / 224 | 7.6 | 91 |
+| No window, the vault's bound, both slices | 23 | 17 | 12 / 46 | 6.3 | 12 |
+| Window | 62 | 27 | 53 / 150 | 18 | 200 |
+| Window, long slice, traced | 43 | 23 | 29 / 90 | 9.2 | 123 |
+| Window, both slices, 512 KiB for the vault | 9 | 18 | 13 / 33 | 6.6 | 10 |
+| Window, both slices, `heap_headroom` 1 GiB, fewer parallel reads, more polls of the feed | 49 | 14 | 42 / 106 | 13 | 2 |
+
+So the window about halves the revocations' tail on a saturated disk, and may lengthen the restore there. It cannot remove the tail: the disk still pauses for 50 ms, and a commit needs two of its writes.
+Neither slice had a clear effect on the wake-up delay of the proxy or the stores, so neither was kept.
+
+## What remains of a check's wait
+
+Execution traces of the three nodes, 3 s each, and a timer in every process:
+
+- **Wrong guess: bulk goroutines still take every processor.** All six were busy for over 1 ms at a time during 6 to 9% of a trace, and the largest part of that was checks and the links' readers.
+- The proxy's timer is 3 to 4 ms late at p99, against 0.2 normally, and a probe passes it twice. The vault's bursts share its cores, and it forwards the restored bytes too. A store's timer is 1.2 to 2 ms late.
+- The collector marks for 2 to 4% of the time, and its longest mark took 20 to 51 ms. The lowest check p99 of both series had four times the headroom, among other changes, but also a slow disk and so a slow restore.
+- A link's reader also commits entries and answers probes. A replica hashes an entry for the first probe and again when it commits. The first took 5% of a store's CPU in a small restore.
+
+Left to try: keep the probe's decoding for the commit; start collections early, so that nothing assists; allocate less per restored byte; and measure on separate machines, which have no proxy and no shared disk.
+
 ## A small restore while a zone is frozen
 
 It took 14.4 s with the first zone frozen, and 6.0 s with the last. The command asks one vault copy after another for a plan, and its rule to wait 10 s while *all* handshakes time out was applied to each copy
