@@ -34,6 +34,13 @@ type prober struct {
 	responseTime atomic.Pointer[clock.Interval]
 	// leaseEndTime is a monotonic time after which no shard has a lease.
 	leaseEndTime atomic.Int64
+
+	omittableZones atomic.Pointer[[]omittableZone]
+	// partialRoundTime is the send time of the last round if that omitted a zone, and otherwise zero.
+	partialRoundTime atomic.Int64
+	// roundCount and lastSendTime belong to SendRound.
+	roundCount   int
+	lastSendTime time.Duration
 }
 
 func (p *prober) run(ctx context.Context) {
@@ -49,11 +56,12 @@ func (p *prober) ReadTime() time.Duration { return p.gateway.options.Clock.Monot
 func (p *prober) SendRound(now time.Duration) (spacing time.Duration) {
 	sessions := p.gateway.getSessions()
 	p.replaceOutdatedProbes(sessions)
+	omitted := p.selectOmittedStreams(now)
 	var local *probeStream
 	for _, target := range sessions {
 		if target.probes.isLocal() {
 			local = target.probes
-		} else if target.probes.sendRound(now) {
+		} else if !slices.Contains(omitted, target.probes) && target.probes.sendRound(now) {
 			spacing += spacingPerMessage
 		}
 	}
@@ -61,6 +69,24 @@ func (p *prober) SendRound(now time.Duration) (spacing time.Duration) {
 		local.sendRound(now)
 	}
 	return max(spacing, minRoundSpacing)
+}
+
+func (p *prober) selectOmittedStreams(now time.Duration) (omitted []*probeStream) {
+	partialRoundTime := time.Duration(0)
+	if zones := p.omittableZones.Load(); zones != nil && len(*zones) > 1 && now-p.lastSendTime <= maxRotationGap {
+		if zone := &(*zones)[p.roundCount%len(*zones)]; zone.isRedundant(now) {
+			omitted, partialRoundTime = zone.inside, now
+		}
+	}
+	p.roundCount, p.lastSendTime = p.roundCount+1, now
+	p.partialRoundTime.Store(int64(partialRoundTime))
+	return omitted
+}
+
+// lacksFollowingRound reports whether the last round has omitted a zone, and no other has followed in time.
+func (p *prober) lacksFollowingRound(now time.Duration) bool {
+	partialRoundTime := time.Duration(p.partialRoundTime.Load())
+	return partialRoundTime != 0 && now-partialRoundTime > maxRotationGap
 }
 
 func (p *prober) replaceOutdatedProbes(sessions map[uint64]*session) {
@@ -101,6 +127,7 @@ func (p *prober) observeTopology(current *nodepb.Topology) {
 		}
 	}
 	p.voterSets.Store(&voterSets)
+	p.omittableZones.Store(new(listOmittableZones(voterSets, p.gateway.options.Zone)))
 	p.replaceAllProbes()
 }
 

@@ -30,6 +30,8 @@ type probeCall struct {
 	keepsProbes atomic.Bool
 	// hasMissedRound is set if the last round was not sent on this call.
 	hasMissedRound atomic.Bool
+	// roundTrip is that of the last answered round.
+	roundTrip atomic.Int64
 	// probeCounts has the number of probes of each unanswered request, until keepsProbes is set.
 	probeCounts chan int
 
@@ -56,6 +58,14 @@ func (p *probeStream) GetAnsweredTime() time.Duration {
 		return call.link.GetAnsweredTime()
 	}
 	return 0
+}
+
+// estimateRoundTrip returns freshness.Never while there is no call.
+func (p *probeStream) estimateRoundTrip(now time.Duration) time.Duration {
+	if call := p.call.Load(); call != nil {
+		return max(time.Duration(call.roundTrip.Load()), call.link.MeasureOldestRound(now))
+	}
+	return freshness.Never
 }
 
 func (p *probeStream) replaceProbe(probe *nodepb.LogProbe) {
@@ -139,10 +149,10 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 }
 
 func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeResponse) (err error) {
-	source, replies := p.session, response.GetReplies()
+	source, replies, now := p.session, response.GetReplies(), p.session.gateway.readClocks()
 	// A store that does not know the majority's time refuses every probe. An older version still sends a time.
 	if response.GetRound() != 0 || slices.ContainsFunc(replies, func(reply *nodepb.ProbeReply) bool { return len(reply.GetVoters()) > 0 }) {
-		p.prober.observeTime(source.boundMessageTime(source.gateway.readClocks(), response.GetWallTime()))
+		p.prober.observeTime(source.boundMessageTime(now, response.GetWallTime()))
 	}
 	isExpected := call.link.ReceiveResponse(response.GetKnownIncarnations(), func() bool {
 		err = dispatchByShard(source.gateway, replies, func(target *shard, reply *nodepb.ProbeReply) error {
@@ -154,7 +164,11 @@ func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeR
 	if !isExpected {
 		return errors.New("store sent more responses to probes than it got requests")
 	}
-	if hadWaitingShard := p.prober.observeResponse(); call.hasMissedRound.Load() && (hadWaitingShard || p.prober.barrier.HasWaiters()) {
+	if answeredTime := call.link.GetAnsweredTime(); answeredTime > 0 {
+		call.roundTrip.Store(int64(now.Monotonic - answeredTime))
+	}
+	needsRound := call.hasMissedRound.Load() || p.prober.lacksFollowingRound(now.Monotonic)
+	if hadWaitingShard := p.prober.observeResponse(); needsRound && (hadWaitingShard || p.prober.barrier.HasWaiters()) {
 		p.prober.barrier.RequestNext()
 	}
 	return err

@@ -87,6 +87,16 @@ func (l *Link) StartRound(now time.Duration) bool {
 	return true
 }
 
+// MeasureOldestRound returns the age of the oldest round in progress, or zero.
+func (l *Link) MeasureOldestRound(now time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.unanswered) == 0 {
+		return 0
+	}
+	return now - l.unanswered[0]
+}
+
 // ReceiveResponse consumes the response to the oldest round in progress, or returns false if there is none. incarnations is
 // empty unless it has changed. deliverReplies passes the replies to their holders, and reports whether the response has
 // every changed one. Calls must not overlap.
