@@ -23,9 +23,23 @@ func (c *fakeCall) receiveMatching(isMatch func(*nodepb.FollowResponse) bool) *n
 
 func hasPing(response *nodepb.FollowResponse) bool { return response.GetPingNumber() != 0 }
 
-func TestPingsAnnounceTheLongestIntervalOfAnyGateway(t *testing.T) {
+func TestSmallGatewayWithoutLeasesDelaysOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newHub()
+		small, large := subscribe(t, hub), subscribe(t, hub)
+		small.requests <- &nodepb.FollowRequest{PingNumber: 1, FanOutInterval: int64(fanout.MaxInterval)}
+		synctest.Wait()
+		hub.pingIfDue(time.Hour)
+		require.EqualValues(t, fanout.MaxInterval, small.receiveMatching(hasPing).GetFanOutInterval())
+		require.Less(t, time.Duration(large.receiveMatching(hasPing).GetFanOutInterval()), fanout.MaxInterval)
+		require.Less(t, hub.GetFanOutInterval(), fanout.MaxInterval)
+	})
+}
+
+func TestPingsAnnounceTheLongestIntervalOfAnyGatewayWithLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := newHub()
+		hub.options.Lease.LeaseDuration = time.Second
 		small, large := subscribe(t, hub), subscribe(t, hub)
 		for reported, expected := range map[time.Duration]time.Duration{0: 0, 7 * time.Millisecond: 7 * time.Millisecond, time.Hour: fanout.MaxInterval} {
 			small.requests <- &nodepb.FollowRequest{PingNumber: 1, FanOutInterval: int64(reported)}

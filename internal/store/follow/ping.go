@@ -23,7 +23,8 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
-// GetFanOutInterval returns the shortest time between two rounds that the store and all its gateways can sustain, or zero.
+// GetFanOutInterval returns the shortest time between two rounds that the store can sustain, or zero. With leases, writes wait
+// for the gateways, which must then sustain it too. Otherwise a gateway's own interval delays only the frames to that gateway.
 func (h *Hub) GetFanOutInterval() time.Duration { return time.Duration(h.fanOutInterval.Load()) }
 
 // DispatchRound runs propose, which must not block, and then sends what it has given the hub's publishers in one response per
@@ -36,8 +37,10 @@ func (h *Hub) DispatchRound(propose func()) {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
 			for stream := range h.streams {
-				stream.isUrgent.Store(true)
-				stream.scheduleResponse()
+				if stream.getOwnInterval() <= interval {
+					stream.isUrgent.Store(true)
+					stream.scheduleResponse()
+				}
 			}
 		}
 	})
@@ -53,7 +56,9 @@ func (h *Hub) pingIfDue(lookahead time.Duration) time.Duration {
 	}
 	number, interval := h.probations.startRound(now, h.GetFanOutInterval()), fanout.ComputeInterval(len(h.streams), runtime.GOMAXPROCS(0))
 	for stream := range h.streams {
-		interval = max(interval, time.Duration(stream.fanOutInterval.Load()))
+		if h.options.Lease.LeaseDuration > 0 {
+			interval = max(interval, stream.getOwnInterval())
+		}
 	}
 	h.fanOutInterval.Store(int64(interval))
 	for stream := range h.streams {

@@ -78,6 +78,8 @@ func (h *Hub) Serve(stop <-chan struct{}, gatewayName string, call nodepb.ShardS
 	return nil
 }
 
+func (s *stream) getOwnInterval() time.Duration { return time.Duration(s.fanOutInterval.Load()) }
+
 func (s *stream) scheduleResponse() { s.hub.dispatcher.schedule(s) }
 
 // sendWithoutBlocking sends the pending response from the calling goroutine, or else wakes the handler's.
@@ -129,7 +131,8 @@ func (s *stream) sendResponses(stop <-chan struct{}, receiveResult <-chan error)
 
 // sendResponse sends whatever is pending. It requires s.sendMutex.
 func (s *stream) sendResponse() error {
-	isUrgent, hasAwaitedGrant, interval := s.isUrgent.Swap(false), s.hasAwaitedGrant.Swap(false), s.hub.GetFanOutInterval()
+	isUrgent, hasAwaitedGrant, roundInterval := s.isUrgent.Swap(false), s.hasAwaitedGrant.Swap(false), s.hub.GetFanOutInterval()
+	interval := max(roundInterval, s.getOwnInterval())
 	response := s.buildResponse()
 	switch {
 	case response.GetPingNumber() != 0:
@@ -141,8 +144,8 @@ func (s *stream) sendResponse() error {
 	case interval == 0:
 	case hasAwaitedGrant:
 		transport.DelayNextSend(s.call.Context(), s.replyFrames.ComputeDelay(s.hub.options.Clock.Monotonic(), interval))
-	case len(response.GetGrants()) > 0:
-		// A lease must outlast this wait, the next renewal and the skew of the clocks.
+	case len(response.GetGrants()) > 0 || interval > roundInterval:
+		// A lease must outlast this wait, the next renewal and the skew of the clocks. No round flushes a slower gateway's frames.
 		transport.DelayNextSend(s.call.Context(), interval)
 	default:
 		transport.DelayNextSend(s.call.Context(), fanout.ComputeMaxDelay(interval))
