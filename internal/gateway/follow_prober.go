@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// Rounds are spacingPerMessage apart for each remote store that they go to, and at least minRoundSpacing. A gateway's
+	// Rounds are spacingPerMessage apart for each remote store that they go to. A gateway's
 	// cost of probing then does not grow with the cluster. See journal/single-barrier.md.
 	spacingPerMessage = 100 * time.Microsecond
-	minRoundSpacing   = 100 * time.Microsecond
 )
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
@@ -53,22 +52,25 @@ func (p *prober) run(ctx context.Context) {
 func (p *prober) ReadTime() time.Duration { return p.gateway.options.Clock.Monotonic() }
 
 // SendRound implements barrier.Sender. The local store answers while the others' requests are under way.
-func (p *prober) SendRound(now time.Duration) (spacing time.Duration) {
+func (p *prober) SendRound(now time.Duration) time.Duration {
 	sessions := p.gateway.getSessions()
 	p.replaceOutdatedProbes(sessions)
 	omitted := p.selectOmittedStreams(now)
 	var local *probeStream
+	messageCount := 0
 	for _, target := range sessions {
 		if target.probes.isLocal() {
 			local = target.probes
 		} else if !slices.Contains(omitted, target.probes) && target.probes.sendRound(now) {
-			spacing += spacingPerMessage
+			messageCount++
 		}
 	}
 	if local != nil {
 		local.sendRound(now)
 	}
-	return max(spacing, minRoundSpacing)
+	p.gateway.metrics.probeRounds.Inc()
+	p.gateway.metrics.probeMessages.Add(float64(messageCount))
+	return time.Duration(max(messageCount, 1)) * spacingPerMessage
 }
 
 func (p *prober) selectOmittedStreams(now time.Duration) (omitted []*probeStream) {

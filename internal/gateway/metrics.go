@@ -14,13 +14,14 @@ import (
 type resultCounts [tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE + 1]int
 
 type metrics struct {
-	checks          [len(resultCounts{})]prometheus.Counter
-	checkRate       checkRateMeter
-	waitingChecks   prometheus.Counter
-	snapshotLoads   prometheus.Counter
-	refusedRequests *prometheus.CounterVec
-	refusedChecks   prometheus.Counter
-	denials         *denialCounter
+	checks                     [len(resultCounts{})]prometheus.Counter
+	checkRate                  checkRateMeter
+	waitingChecks              prometheus.Counter
+	probeRounds, probeMessages prometheus.Counter
+	snapshotLoads              prometheus.Counter
+	refusedRequests            *prometheus.CounterVec
+	refusedChecks              prometheus.Counter
+	denials                    *denialCounter
 	// recentCheckCount stops growing at minRecentCheckCount, so that busy cores only read it.
 	recentCheckCount atomic.Int64
 }
@@ -51,6 +52,8 @@ func newMetrics(gateway *Gateway) *metrics {
 	checks := factory.NewCounterVec(prometheus.CounterOpts(describe("checks_total", "Checks by result.")), []string{"result"})
 	created := &metrics{
 		waitingChecks: factory.NewCounter(prometheus.CounterOpts(describe("waiting_checks_total", "Waits of checks: for a round of probes, and at a shard for a grant or a release."))),
+		probeRounds:   factory.NewCounter(prometheus.CounterOpts(describe("probe_rounds_total", "Rounds of probes."))),
+		probeMessages: factory.NewCounter(prometheus.CounterOpts(describe("probe_messages_total", "Requests of those rounds to other processes."))),
 		snapshotLoads: factory.NewCounter(prometheus.CounterOpts(describe("snapshot_loads_total", "Shard snapshots loaded into the index."))),
 		refusedRequests: factory.NewCounterVec(prometheus.CounterOpts(describe("refused_requests_total", "Requests refused as overloaded, by class.")),
 			[]string{"class"}),
