@@ -35,11 +35,11 @@ type prober struct {
 	leaseEndTime atomic.Int64
 
 	omittableZones atomic.Pointer[[]omittableZone]
-	// partialRoundTime is the send time of the last round if that omitted a zone, and otherwise zero.
-	partialRoundTime atomic.Int64
-	// roundCount and lastSendTime belong to SendRound.
-	roundCount   int
-	lastSendTime time.Duration
+	// A round omits a zone only if it is sent by rotationDeadline. hasOmittedZone describes the last round.
+	rotationDeadline atomic.Int64
+	hasOmittedZone   atomic.Bool
+	// roundCount belongs to SendRound.
+	roundCount int
 }
 
 func (p *prober) run(ctx context.Context) {
@@ -70,25 +70,25 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	}
 	p.gateway.metrics.probeRounds.Inc()
 	p.gateway.metrics.probeMessages.Add(float64(messageCount))
-	return time.Duration(max(messageCount, 1)) * spacingPerMessage
+	spacing := time.Duration(max(messageCount, 1)) * spacingPerMessage
+	p.rotationDeadline.Store(int64(now + spacing + maxRotationGap))
+	return spacing
 }
 
 func (p *prober) selectOmittedStreams(now time.Duration) (omitted []*probeStream) {
-	partialRoundTime := time.Duration(0)
-	if zones := p.omittableZones.Load(); zones != nil && len(*zones) > 1 && now-p.lastSendTime <= maxRotationGap {
+	if zones := p.omittableZones.Load(); zones != nil && len(*zones) > 1 && int64(now) <= p.rotationDeadline.Load() {
 		if zone := &(*zones)[p.roundCount%len(*zones)]; zone.isRedundant(now) {
-			omitted, partialRoundTime = zone.inside, now
+			omitted = zone.inside
 		}
 	}
-	p.roundCount, p.lastSendTime = p.roundCount+1, now
-	p.partialRoundTime.Store(int64(partialRoundTime))
+	p.roundCount++
+	p.hasOmittedZone.Store(len(omitted) > 0)
 	return omitted
 }
 
 // lacksFollowingRound reports whether the last round has omitted a zone, and no other has followed in time.
 func (p *prober) lacksFollowingRound(now time.Duration) bool {
-	partialRoundTime := time.Duration(p.partialRoundTime.Load())
-	return partialRoundTime != 0 && now-partialRoundTime > maxRotationGap
+	return p.hasOmittedZone.Load() && int64(now) > p.rotationDeadline.Load()
 }
 
 func (p *prober) replaceOutdatedProbes(sessions map[uint64]*session) {

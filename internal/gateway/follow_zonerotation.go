@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// maxRotationGap is the longest time since the last round at which the next one omits a zone. A store that stalls
-	// then delays checks by about that much, until the following round.
-	maxRotationGap = 600 * time.Microsecond
+	// maxRotationGap is the longest pause, beyond their spacing, between two rounds of which the second omits a zone. A store
+	// that stalls then delays checks only until the following round.
+	maxRotationGap = 500 * time.Microsecond
 	// maxRoundTripExcess is how much slower than the omitted zone the remaining stores may be.
 	maxRoundTripExcess = 300 * time.Microsecond
 )
