@@ -36,3 +36,19 @@ parameters. That also shares the JSON documents, the error messages and the choi
 ## The alert
 
 `TessalyUnusualScopeGrants` compares pairs of principal and scope, because in the drill the thief's rate of updates hid in a busy provisioner's. The metrics need no credential, so the label is a hash.
+
+## Timings
+
+One run each through the CLI, on six cores of a busy machine, with a local cluster whose zones are 2 ms apart.
+
+| Command | 100,000 tokens | 1 million |
+|---|---|---|
+| `vault events`, all lines | 1.0 s | 9.4 s, or 118,000 events/s |
+| `vault events` for one principal or prefix | 1.0 s, nearly all of it the wait for the vault | 0.6 to 1.1 s |
+| `token revoke --issued-by --dry-run` over the whole history | 1.0 s | 3.3 s |
+| `token list --all --limit 1000` | 0.08 s | 0.10 s |
+| `token list --all` with a scope that no token has | 0.11 s | 1.8 s |
+| `restore plan --all`; with `--diff-file` | 0.25 s; 0.48 s | 1.7 s; 4.1 s |
+| `token list --all` | 5.2 s | 62 s |
+
+The last was the worst. Reading an account's revocations once instead of for each token raised it from about 19,000 to 29,000 tokens/s. The rest is round trips, three for each page.

@@ -19,6 +19,8 @@ type tokenSearch struct {
 	// accountName has the row account, which is nil if the name has none.
 	accountName string
 	account     *logentry.AccountRow
+	// ownerFacts is nil until one of the account's tokens has matched.
+	ownerFacts *validity.TokenFacts
 }
 
 func (r *recordReader) searchTokens(query *nodepb.SearchTokensQuery) error {
@@ -76,12 +78,15 @@ func (s *tokenSearch) appendIfMatching(encodedKey, value []byte) bool {
 	}
 	if s.accountName != string(key.Name) {
 		s.accountName = string(key.Name)
-		s.account = s.getAccountRow(s.accountName)
+		s.account, s.ownerFacts = s.getAccountRow(s.accountName), nil
 	}
 	effectiveScopes := validity.ComputeEffectiveScopes(s.account.GetScopes(), row.GetScopes())
 	if s.account.GetUid() != key.UID || slices.ContainsFunc(s.query.GetScopes(), func(scope string) bool { return !slices.Contains(effectiveScopes, scope) }) {
 		return false
 	}
-	s.appendToken(s.collectOwnerFacts(s.accountName, key.UID, s.account), &tokenRecord{id: key.TokenID, account: s.accountName, uid: key.UID, row: row})
+	if s.ownerFacts == nil {
+		s.ownerFacts = new(s.collectOwnerFacts(s.accountName, key.UID, s.account))
+	}
+	s.appendToken(*s.ownerFacts, &tokenRecord{id: key.TokenID, account: s.accountName, uid: key.UID, row: row})
 	return true
 }
