@@ -31,17 +31,73 @@ Nothing below one round trip exists without a clock. A gateway that has heard no
   A response therefore touches only the shards that it lists.
 - A store that returns no round number gets every probe in every request, so no format level is needed, and either side may be upgraded first.
 
-## Tests
+## Marking the changed shards
 
-The freshness simulation now has ordered links that break and reopen, and voters that refuse for a while. Its nine mutants of rule 19 are all detected. The rarest, a log that is replaced by one of the same length, needed 433 seeds.
+The first version compared every shard's state in every round, because one forgotten mark would give a stale answer. That took five locks and a clock reading per shard. The replica's mutex now increases a counter
+on **every acquisition**, before the critical section, so no Raft code can change or acknowledge anything unmarked, and nobody has to remember a call. Marking at the unlock would be too late for a message that is sent under the lock.
+Ticks mark a shard in vain, which costs one comparison. The publisher marks a release. Epochs, contradictions and the topology's age are one version number per round, and a refusal is evaluated again in every round, so its end needs no mark.
+A round still compares one word per shard, eight to a cache line. A list of changes per stream would avoid that, and cost a write per stream for each change.
+
+Probes were at first replaced at every tick at which the base had moved, which also grew with the shards. They are now replaced after 128 changes, or after a refusal.
+
+## Which stores a round asks
+
+At 60,000 batched checks/s on one gateway, probes took about 6.5 of 17 µs: four writes, four reads and four wake-ups per round. Look-ups took 2 µs, and an idle cluster's 0.3 cores another 5.
+
+| Option | Result |
+|---|---|
+| Both other zones in every round | The baseline below |
+| One fixed zone, with a timer for the other | Not built. A stall of that zone costs the timer's delay, and the timer costs a wake-up per round. |
+| **The two zones in turn** | Chosen. The next round is the hedge, and needs no timer. Rare rounds still go to all, and no round relies on a slower zone. |
+| Also 300 µs per message instead of 100 | 0.3 µs less, and 0.2 ms more at the median in two runs of three. Rejected. |
 
 ## Measurements
 
-Four cores of a busy machine ran the three nodes and the generator, with 20,000 tokens, for 3 s a run. No answer was wrong or failed.
+The standard rates with varied data and the vault, on a quiet machine of 32 cores, with 200,000 tokens for 4 s. Cells have three alternating runs, of which the first had a busier host. No answer was wrong or failed.
+The later rows include the [event loop](event-loops.md), so only the differences among them belong to one change.
 
-| 1,000 connections, 15,000 checks/s, three alternating runs | p50, ms | CPU per check, µs |
+| | CPU per check, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 26.3, 25.7, 25.8 | 3.74, 3.57, 3.58 | 9.9, 7.6, 8.0 |
+| One barrier | 15.4, 15.7, 15.1 | 4.00, 3.54, 3.55 | 9.9, 8.7, 8.0 |
+| Zones in turn | 13.2, 13.1, 12.6 | 4.38, 3.49, 3.49 | 10.7, 7.7, 7.5 |
+| 300 µs per message | 13.3, 12.6, 12.5 | 3.76, 3.69, 3.69 | 9.7, 8.3, 7.9 |
+
+All 180,000 checks/s of the fleet load were answered, but at 59 to 63 µs each, which beside the writes nearly saturated the servers: p50 was 7 to 54 ms, and p99 46 to 251.
+
+One gateway without writes, on four cores of a busy machine, single runs of 60,000 checks/s:
+
+| | CPU per check, µs | p50, ms |
 |---|---|---|
-| e4225d2 | 2.90, 2.90, 2.99 | 82, 82, 89 |
-| One barrier | 2.70, 2.62, 2.75 | 93, 88, 93 |
+| e4225d2 | 18.8 | 3.52 |
+| One barrier, with marks | 17.9 | 2.78 |
+| Rounds and responses on the event loop | 17.4, 17.8 | 3.04, 2.94 |
+| Zones in turn | 16.0, 16.0 | 2.72, 3.04 |
 
-The expected fall in CPU did not appear at this rate, where rounds are 200 µs apart instead of 500 and serve three checks each.
+**A wrong guess:** the barrier alone was expected to lower the CPU at any rate. With 15,000 checks/s on 1,000 connections it raised it from 82 to 93 µs, because rounds were 200 µs apart instead of 500 and served three checks each.
+
+## Gateways times stores
+
+Separate processes on four cores, with 10,000 checks/s per loaded gateway, one run each. Every gateway is a process without a store. These runs preceded the rotation of zones at six stores or more.
+
+| Stores | Loaded gateways | Rounds per second and gateway | Messages per second and gateway |
+|---|---|---|---|
+| 3 | 1 | 4,035 | 8,119 |
+| 6 | 1 | 1,453 | 8,718 |
+| 12 | 1 | 773 | 9,278 |
+| 24 | 1 | 350 | 8,406 |
+| 3 | 3 | 2,186 | 5,110 |
+| 6 | 3 | 1,112 | 6,662 |
+
+A gateway's messages level off below 10,000 a second, so the total grows with the gateways alone, and the stores cost latency instead: half a spacing on average. By that rule, 12 stores add 0.4 ms, and 100 stores 3.3 ms.
+Thirty gateways send each of 12 stores at most 25,000 messages a second. A stateless aggregator per zone would remove the growth for an extra hop. It was not built, since it would gain less than that hop below about 20 stores.
+Stateful relays, an earlier proposal, would also need a recovery protocol.
+
+**One small gateway** used to slow everybody. The stores spaced their rounds by the longest [interval](fan-out.md) of any gateway, and every gateway spaced its probes by the stores'. With 12 stores, an idle gateway of one core raised
+the other zones' median check from 1.9 to 17.8 ms in an earlier run. Probes now ignore the interval: 2.4 ms before that gateway's restart, and 2.1 after. Writes still went from 6.5 and 13.2 ms to 29.7 and 32.6.
+Without leases, a store now paces only that gateway's stream, and they went from 14.7 and 21.8 ms to 12.9 and 21.8, on a machine whose other load varied.
+
+## Tests
+
+The freshness simulation now has ordered links that break and reopen, and voters that refuse for a while. Its nine mutants of rule 19 are all detected. The rarest, a log that is replaced by one of the same length, needed 433 seeds.
+The simulation of whole nodes detects a round that repeats a changed reply, an unmarked log and an unmarked release.
