@@ -239,6 +239,12 @@ func (a *Archive) checkFreeSpace() error {
 	return a.index.checkWritable()
 }
 
+// isSpaceLow reports whether less than a twentieth of the disk remains before ingest stops.
+func (a *Archive) isSpaceLow() bool {
+	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
+	return err == nil && usage.AvailBytes < a.options.MinimumFreeBytes+usage.TotalBytes/20
+}
+
 // computeStagingLimit returns the bytes that a backfill may stage: half of what remains before ingest stops.
 func (a *Archive) computeStagingLimit() uint64 {
 	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)

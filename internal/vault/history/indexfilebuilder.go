@@ -45,6 +45,12 @@ func (v *verifier) MaintainIndexFiles(ctx context.Context, timeLimit time.Durati
 		if v.segments.unfinishedImageCount.Load() > 0 {
 			break
 		}
+		// A deletion scans the local index, so a backlog postpones it, unless the files could meanwhile fill the same disk.
+		if v.archive.isSpaceLow() {
+			if err := v.deleteFiledRecords(ctx); err != nil {
+				return err
+			}
+		}
 		if err := v.buildFile(ctx, due, nil); err != nil {
 			return err
 		}

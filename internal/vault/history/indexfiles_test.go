@@ -207,3 +207,28 @@ func TestForwardHistoryOfALargeRowHasEveryVersionOnce(t *testing.T) {
 		require.EqualValues(t, index+1, version.Sequence)
 	}
 }
+
+// nearlyFullDisk has a hundredth of its space left.
+type nearlyFullDisk struct{ vfs.FS }
+
+func (nearlyFullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 100 << 30}, nil
+}
+
+func TestMigrationOnANearlyFullDiskDeletesLocalRecordsAsItGoes(t *testing.T) {
+	f := newFixture(t, 1, useIndexFiles(2), useFileSystem(nearlyFullDisk{vfs.NewMem()}))
+	for range 7 {
+		f.write(10)
+	}
+	var recordCounts []int
+	f.options.Store = observedStore{Store: f.options.Store, afterCreate: func(string) {
+		recordCount, err := f.shard.CountLocalRecords()
+		require.NoError(t, err)
+		recordCounts = append(recordCounts, recordCount)
+	}}
+	f.reopen()
+	f.maintainIndexFiles()
+	require.IsDecreasing(t, recordCounts)
+	require.Len(t, recordCounts, 4)
+	f.requireEveryState()
+}
