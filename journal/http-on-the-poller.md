@@ -20,3 +20,14 @@ the wait between them differs. Input that is not a plain check goes back to `net
 
 A table of 35 inputs and a fuzz test compare both paths. The table found one difference, in content sniffing. One is intended: the poller closes a connection whose body is truncated or late, where `net/http` first answers 400.
 
+## On four shared cores
+
+One loaded gateway at 20,000 checks/s, with the three nodes, the agent and the generator on the same four cores of a busy machine. The cores were nearly saturated, so the latencies are mostly queueing.
+Three alternating runs of 4 s. Both rows have the single barrier, and differ only in the takeover.
+
+| | Servers, µs per HTTP check | p50, ms | Agent, µs per check | p50 through it, ms |
+|---|---|---|---|---|
+| `net/http` | 100, 107, 104 | 10.4, 6.6, 13.4 | 58, 55, 57 | 11.4, 12.9, 10.1 |
+| The poller | 87, 79, 83 | 4.0, 5.8, 5.5 | 46, 41, 43 | 5.2, 5.1, 5.3 |
+
+Traefik reached a gateway without any connection moving to the poller, probably because it negotiates HTTP/2. nginx's connections move.
