@@ -36,3 +36,11 @@ The messages were expected to gain 0.8 ms, the sum of their mean waits, and gain
 
 Rounds that revocations start carry the other writes too, so [the trade of CPU for latency](shared-links.md#options) did not appear. It would in a load of revocations alone, where a store starts up to 2,000 rounds a second.
 Rounds without a revocation are 3 ms apart, and not 4: a longer interval outlasts a spare follower's wait for a frame, and costs other writes over 1 ms at p99.
+
+At the peak rate of small writes on four cores, three alternating pairs gave 21,800, 19,800 and 19,200 writes/s before the offers and the shorter waits, and 21,300, 22,200 and 21,400 after.
+
+## What remains in the gateway
+
+One profile of `tessaly bench write --dataset varied --no-vault --check-rate 0 --rate 3000`, on four shared cores, had 790 µs per write. The gateway's own part was about 135 µs:
+43 for compression, about 45 for the callers' sockets and TLS, and the rest in steps of under 10 µs each. Removing all of that bookkeeping would save 6%, so it was left alone.
+The leader's reads of Pebble took 70 µs, of which 9 are the token's row that a revocation reads to decide on a fence.
