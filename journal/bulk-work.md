@@ -83,6 +83,14 @@ Single runs with the load above, in two series between which the check path chan
 | Window, both slices, `heap_headroom` 1 GiB, fewer parallel reads, more polls of the feed | 49 | 14 | 42 / 106 | 13 | 2 |
 
 So the window about halves the revocations' tail on a saturated disk, and may lengthen the restore there. It cannot remove the tail: the disk still pauses for 50 ms, and a commit needs two of its writes.
+
+Its own effect shows better where CPU is the limit. These are three alternating runs each of `bench restore --dataset varied --tokens 5000 --accounts 1000 --rate 500 --write-rate 100 --bytes 300MiB --overwrite-document-bytes 100`, with everything on three cores:
+
+| | Check p99 | Revocation p99 | Restore, s |
+|---|---|---|---|
+| No window | 602; 430; 453 | 659; 477; 758 | 5.5; 5.6; 6.0 |
+| Window | 147; 107; 180 | 189; 168; 209 | 7.1; 6.5; 6.4 |
+
 Neither slice had a clear effect on the wake-up delay of the proxy or the stores, so neither was kept.
 
 ## What remains of a check's wait
