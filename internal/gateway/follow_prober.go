@@ -17,6 +17,9 @@ const (
 	// Rounds are spacingPerMessage apart for each remote store that they go to. A gateway's
 	// cost of probing then does not grow with the cluster. See journal/single-barrier.md.
 	spacingPerMessage = 100 * time.Microsecond
+	minRoundSpacing   = 200 * time.Microsecond
+	// minFullRoundSpacing applies while a store needs every probe in every round.
+	minFullRoundSpacing = 500 * time.Microsecond
 )
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
@@ -57,12 +60,14 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	p.replaceOutdatedProbes(sessions)
 	omitted := p.selectOmittedStreams(now)
 	var local *probeStream
-	messageCount := 0
+	messageCount, spacing := 0, minRoundSpacing
 	for _, target := range sessions {
 		if target.probes.isLocal() {
 			local = target.probes
 		} else if !slices.Contains(omitted, target.probes) && target.probes.sendRound(now) {
-			messageCount++
+			if messageCount++; target.probes.needsEveryProbe() {
+				spacing = minFullRoundSpacing
+			}
 		}
 	}
 	if local != nil {
@@ -70,7 +75,7 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	}
 	p.gateway.metrics.probeRounds.Inc()
 	p.gateway.metrics.probeMessages.Add(float64(messageCount))
-	spacing := time.Duration(max(messageCount, 1)) * spacingPerMessage
+	spacing = max(spacing, time.Duration(messageCount)*spacingPerMessage)
 	p.rotationDeadline.Store(int64(now + spacing + maxRotationGap))
 	return spacing
 }
@@ -136,7 +141,7 @@ func (p *prober) observeTopology(current *nodepb.Topology) {
 // observeResponse continues the requests that a store's response may have proven. It reports whether a shard had any.
 func (p *prober) observeResponse() (hadWaitingShard bool) {
 	if voterSets := p.voterSets.Load(); voterSets != nil {
-		p.barrier.Complete(barrier.ComputeCompletedTime(*voterSets))
+		p.barrier.ObserveProgress(barrier.ComputeProgress(*voterSets))
 	}
 	for number := range p.waiting.listMembers() {
 		target := p.gateway.getShards()[number]

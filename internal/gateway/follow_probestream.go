@@ -60,6 +60,11 @@ func (p *probeStream) GetAnsweredTime() time.Duration {
 	return 0
 }
 
+func (p *probeStream) needsEveryProbe() bool {
+	call := p.call.Load()
+	return call != nil && !call.keepsProbes.Load()
+}
+
 // estimateRoundTrip returns freshness.Never while there is no call.
 func (p *probeStream) estimateRoundTrip(now time.Duration) time.Duration {
 	if call := p.call.Load(); call != nil {

@@ -35,6 +35,7 @@ func buildZonedProber() (g *Gateway, sendRound func(time.Duration) string, calls
 		created := newSession(g, uint64(index+1), zone)
 		sessions[created.storeID] = created
 		calls[zone] = &probeCall{isWritable: func() bool { return true }, send: func(*nodepb.LogProbeRequest) { reached = append(reached, zone) }}
+		calls[zone].keepsProbes.Store(true)
 		created.probes.openCall(calls[zone])
 		created.probes.replaceProbe(new(nodepb.LogProbe))
 	}
@@ -74,11 +75,13 @@ func TestRoundsNeverRelyOnASlowOrUnreachableZone(t *testing.T) {
 
 // The interval follows the smallest gateway of the cluster where leases are enabled.
 func TestFanOutIntervalDoesNotSpaceRounds(t *testing.T) {
-	g, _, _ := buildZonedProber()
+	g, _, calls := buildZonedProber()
 	for _, slowed := range g.getSessions() {
 		slowed.fanOutInterval.Store(int64(fanout.MaxInterval))
 	}
 	require.Equal(t, 3*spacingPerMessage, g.prober.SendRound(time.Hour))
+	calls["b"].keepsProbes.Store(false)
+	require.Equal(t, minFullRoundSpacing, g.prober.SendRound(2*time.Hour), "an older store reads every shard in each round")
 }
 
 func TestStoreThatReturnsRoundsGetsEachProbeOnce(t *testing.T) {

@@ -26,7 +26,7 @@ type Round struct{ SendTime, EndTime time.Duration }
 
 // Waiter is a parked request.
 type Waiter interface {
-	// Resume must not block. The waiters of a round are resumed back to back, by the caller of Complete or Tick.
+	// Resume must not block. The waiters of a round are resumed back to back, by a timer or the caller of ObserveProgress or Tick.
 	Resume(Round)
 }
 
@@ -50,14 +50,16 @@ type Barrier struct {
 	isFailing     atomic.Bool
 
 	mutex sync.Mutex
-	// sender and timer are nil outside Run.
-	sender Sender
-	timer  *poller.Timer
-	parked []parkedWaiter
+	// sender and the timers are nil outside Run.
+	sender                 Sender
+	timer, completionTimer *poller.Timer
+	parked                 []parkedWaiter
 	// A round is due while requestedTime is not before lastSendTime.
 	requestedTime, lastSendTime, nextSendTime time.Duration
 	// isScheduled is set while the timer runs or a round is being sent.
 	isScheduled bool
+	// anyShardTime is the highest of any Progress. delayedTime is the round that completionTimer will complete, or zero.
+	anyShardTime, delayedTime time.Duration
 	// tickTime is that of the last Tick.
 	tickTime time.Duration
 }
@@ -65,13 +67,13 @@ type Barrier struct {
 // Run serves until ctx ends, and then resumes every waiter. Delayed rounds are sent on eventLoop, which may be nil.
 func (b *Barrier) Run(ctx context.Context, sender Sender, eventLoop *poller.Poller) {
 	b.mutex.Lock()
-	b.sender, b.timer = sender, eventLoop.NewTimer(b.sendRound)
+	b.sender, b.timer, b.completionTimer = sender, eventLoop.NewTimer(b.sendRound), eventLoop.NewTimer(b.completeDelayedRound)
 	b.mutex.Unlock()
 	<-ctx.Done()
 
 	b.mutex.Lock()
 	remaining := b.parked
-	b.sender, b.timer, b.parked = nil, nil, nil
+	b.sender, b.timer, b.completionTimer, b.parked = nil, nil, nil, nil
 	b.mutex.Unlock()
 	resumeAll(remaining, sender)
 }
@@ -141,8 +143,8 @@ func (b *Barrier) sendRound() {
 	b.requestLocked(b.requestedTime)
 }
 
-// Complete resumes the waiters that arrived before sendTime, which is that of a round that the stores have answered.
-func (b *Barrier) Complete(sendTime time.Duration) {
+// complete resumes the waiters that arrived before sendTime, which is that of a round that the stores have answered.
+func (b *Barrier) complete(sendTime time.Duration) {
 	if sendTime <= b.GetCompletedTime() {
 		return
 	}

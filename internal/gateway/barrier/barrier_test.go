@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,11 +53,11 @@ func TestWaiterIsResumedOnlyByARoundAfterItsArrival(t *testing.T) {
 	require.True(t, tested.Park(firstRound, second), "an equal reading proves no order, so it needs another round")
 	secondRound := <-sender.sendTimes
 
-	tested.Complete(firstRound)
+	tested.complete(firstRound)
 	require.Equal(t, []int{1, 0}, []int{first.resumeCount, second.resumeCount})
 	require.False(t, tested.Park(earlyArrival, new(countingWaiter)), "its round has completed")
-	tested.Complete(secondRound)
-	tested.Complete(firstRound)
+	tested.complete(secondRound)
+	tested.complete(firstRound)
 	require.Equal(t, []int{1, 1}, []int{first.resumeCount, second.resumeCount})
 	require.Equal(t, secondRound, tested.GetCompletedTime())
 	require.Empty(t, sender.sendTimes, "no round is sent without a waiter")
@@ -72,7 +73,7 @@ func TestUnansweredRoundsPassTheWaitersToTheirShards(t *testing.T) {
 	require.Equal(t, 1, waiter.resumeCount)
 	require.False(t, tested.Park(sender.ReadTime(), waiter))
 
-	tested.Complete(<-sender.sendTimes)
+	tested.complete(<-sender.sendTimes)
 	require.True(t, tested.Park(sender.ReadTime(), waiter))
 }
 
@@ -92,7 +93,7 @@ func TestEveryConcurrentWaiterGetsItsRound(t *testing.T) {
 		for {
 			select {
 			case sendTime := <-sender.sendTimes:
-				tested.Complete(sendTime)
+				tested.complete(sendTime)
 			case <-t.Context().Done():
 				return
 			}
@@ -118,22 +119,36 @@ func TestEveryConcurrentWaiterGetsItsRound(t *testing.T) {
 	require.Zero(t, earlyCount.Load())
 }
 
+func TestRoundOfSomeShardsCompletesAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tested, sender, _ := startBarrier(t)
+		tested.ObserveProgress(Progress{AllShardsTime: 1, AnyShardTime: 2})
+		tested.ObserveProgress(Progress{AllShardsTime: 1, AnyShardTime: 3})
+		for expected := range time.Duration(3) {
+			synctest.Wait()
+			require.Equal(t, expected+1, tested.GetCompletedTime())
+			time.Sleep(maxShardDelay)
+		}
+		require.Empty(t, sender.sendTimes)
+	})
+}
+
 type fixedVoter time.Duration
 
 func (v fixedVoter) GetAnsweredTime() time.Duration { return time.Duration(v) }
 
 func TestRoundCompletesWithTheMajoritiesThatKeepUp(t *testing.T) {
-	const now, recent, old = fixedVoter(time.Second), fixedVoter(time.Second - maxAwaitedLag), fixedVoter(time.Millisecond)
+	const now, recent, old = 1e9, 1e9 - 1e6, 1e6
 	for name, test := range map[string]struct {
 		voterSets [][]fixedVoter
-		expected  fixedVoter
+		expected  Progress
 	}{
-		"one of three is down":        {[][]fixedVoter{{0, now, now}}, now},
-		"two of three lag":            {[][]fixedVoter{{old, now, 0}}, old},
-		"three of six are no quorum":  {[][]fixedVoter{{now, now, now, old, 0, 0}}, old},
-		"a shard that is a bit later": {[][]fixedVoter{{now, now, 0}, {now, recent, 0}}, recent},
-		"a shard without a quorum":    {[][]fixedVoter{{now, now, 0}, {now, old, 0}}, now},
+		"one of three is down":        {[][]fixedVoter{{0, now, now}}, Progress{now, now}},
+		"two of three lag":            {[][]fixedVoter{{old, now, 0}}, Progress{old, old}},
+		"three of six are no quorum":  {[][]fixedVoter{{now, now, now, old, 0, 0}}, Progress{old, old}},
+		"a shard is one round behind": {[][]fixedVoter{{now, now, 0}, {now, recent, 0}}, Progress{recent, now}},
+		"a shard without a quorum":    {[][]fixedVoter{{now, now, 0}, {now, old, 0}}, Progress{now, now}},
 	} {
-		require.EqualValues(t, test.expected, ComputeCompletedTime(test.voterSets), name)
+		require.Equal(t, test.expected, ComputeProgress(test.voterSets), name)
 	}
 }

@@ -5,9 +5,13 @@ import (
 	"time"
 )
 
-// maxAwaitedLag is how far the majority of one set of voters may lag behind that of another before rounds complete without it.
-// It bounds the delay that a slow shard adds to the checks of the others. A shard without a quorum adds none.
-const maxAwaitedLag = 500 * time.Microsecond
+const (
+	// maxShardDelay is how long a round that some shards have completed waits for the others. It may double under load.
+	maxShardDelay = 500 * time.Microsecond
+	// maxAwaitedLag is how far the rounds of one set of voters may lag behind those of another before nothing waits for them.
+	// So a shard without a quorum delays no other shard's checks.
+	maxAwaitedLag = 10 * time.Millisecond
+)
 
 // Voter is a store to which rounds are sent.
 type Voter interface {
@@ -15,20 +19,52 @@ type Voter interface {
 	GetAnsweredTime() time.Duration
 }
 
-// ComputeCompletedTime returns the argument for Barrier.Complete. voterSets has the voters of each shard, and no empty set.
-func ComputeCompletedTime[V Voter](voterSets [][]V) time.Duration {
-	majorityTimes, newest := make([]time.Duration, 0, 128), time.Duration(0)
+// Progress has the send times of the newest rounds that a majority of every awaited shard, and of any shard, has answered.
+type Progress struct{ AllShardsTime, AnyShardTime time.Duration }
+
+// ComputeProgress takes the voters of each shard, and no empty set.
+func ComputeProgress[V Voter](voterSets [][]V) (progress Progress) {
+	majorityTimes := make([]time.Duration, 0, 128)
 	for _, voters := range voterSets {
 		majorityTime := computeMajorityTime(voters)
-		majorityTimes, newest = append(majorityTimes, majorityTime), max(newest, majorityTime)
+		majorityTimes, progress.AnyShardTime = append(majorityTimes, majorityTime), max(progress.AnyShardTime, majorityTime)
 	}
-	completed := newest
+	progress.AllShardsTime = progress.AnyShardTime
 	for _, majorityTime := range majorityTimes {
-		if majorityTime >= newest-maxAwaitedLag {
-			completed = min(completed, majorityTime)
+		if majorityTime >= progress.AnyShardTime-maxAwaitedLag {
+			progress.AllShardsTime = min(progress.AllShardsTime, majorityTime)
 		}
 	}
-	return completed
+	return progress
+}
+
+// ObserveProgress completes the rounds of all shards now, and those of any shard after maxShardDelay. Resuming a request
+// before its own shard's majority has answered would only move it to the shard's lock.
+func (b *Barrier) ObserveProgress(progress Progress) {
+	if b.complete(progress.AllShardsTime); progress.AnyShardTime > b.GetCompletedTime() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.anyShardTime = max(b.anyShardTime, progress.AnyShardTime)
+		b.scheduleCompletionLocked()
+	}
+}
+
+func (b *Barrier) scheduleCompletionLocked() {
+	if b.delayedTime == 0 && b.anyShardTime > b.GetCompletedTime() && b.sender != nil {
+		b.delayedTime = b.anyShardTime
+		b.completionTimer.Schedule(maxShardDelay)
+	}
+}
+
+func (b *Barrier) completeDelayedRound() {
+	b.mutex.Lock()
+	delayedTime := b.delayedTime
+	b.mutex.Unlock()
+	b.complete(delayedTime)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.delayedTime = 0
+	b.scheduleCompletionLocked()
 }
 
 // computeMajorityTime returns the send time of the last round that a majority of the voters has answered.
