@@ -93,6 +93,9 @@ A gateway's messages level off below 10,000 a second, so the total grows with th
 Thirty gateways send each of 12 stores at most 25,000 messages a second. A stateless aggregator per zone would remove the growth for an extra hop. It was not built, since it would gain less than that hop below about 20 stores.
 Stateful relays, an earlier proposal, would also need a recovery protocol.
 
+Where shards have different voters, a round completes at different times. The first rule waited only for the shards whose last answered round was within 0.5 ms of the newest. That confused the rounds' spacing with a delay:
+with 12 stores, 17% of the checks were resumed too early and queued at their shards. A round now waits for every shard that is within 10 ms, for at most 0.5 ms by a timer, and 0.6% were.
+
 **One small gateway** used to slow everybody. The stores spaced their rounds by the longest [interval](fan-out.md) of any gateway, and every gateway spaced its probes by the stores'. With 12 stores, an idle gateway of one core raised
 the other zones' median check from 1.9 to 17.8 ms in an earlier run. Probes now ignore the interval: 2.4 ms before that gateway's restart, and 2.1 after. Writes still went from 6.5 and 13.2 ms to 29.7 and 32.6.
 Without leases, a store now paces only that gateway's stream, and they went from 14.7 and 21.8 ms to 12.9 and 21.8, on a machine whose other load varied.
