@@ -83,7 +83,7 @@ func TestBootstrap(t *testing.T) {
 	require.Positive(t, c.waitForStatus("a healthy cluster", clusterStatus.isSettled).Nodes[0].CPUSeconds)
 	c.requireChecks("a1", c.issueTokens("first"))
 
-	for path, expected := range map[string]int{"/livez": http.StatusOK, "/metrics": http.StatusOK, "/debug/pprof/": http.StatusNotFound} {
+	for path, expected := range map[string]int{"/livez": http.StatusOK, "/metrics": http.StatusOK, "/debug/pprof/": http.StatusForbidden} {
 		code, _ := c.fetchPath("a1", path)
 		require.Equal(t, expected, code, path)
 	}
