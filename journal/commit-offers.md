@@ -31,6 +31,12 @@ index in that term. The ordinary reply still follows, and the first of the two c
 A gateway without a store has no witness. Other writes get no offer, because each costs a message and up to two log frames. A replica skips a committed proposal that breaks its hash chain, which only a faulty leader
 proposes. Such a leader used to stop before it answered, and could now have offered the entry.
 
+## Evidence
+
+The simulation finds three mutants within 36 seeds: a floor without the promise, a promise despite leases, and an offer that waits for neither fsync. Two narrower ones, which each skip the wait on one side,
+survived 100 seeds. The offer and the append share a link, so such an entry nearly always commits anyway. `TestWitnessAcceptsAnOfferOnceItHasTheEntry` fails for each of them.
+That test is also the only evidence for the rule on incarnations, and no test changes the voters during an offer.
+
 ## Results
 
 [The revocation's latency](revocation-latency.md) has the command. By itself, the offer lowered revocation p50 from 8.1 to 6.1 ms, and p99 from 11.5 to 10.1 ms. CPU per write rose from 903 to 927 µs.

@@ -27,7 +27,7 @@ Authenticating in parallel with the forwarding was rejected on paper: the leader
 By itself the change lowered [revocation p50](revocation-latency.md) from 10.75 to 8.10 ms, p99 from 15.2 to 11.5 ms, and CPU per write from 1,019 to 903 µs.
 
 The simulation had no admin tokens. It now issues about three a second, writes with each on every gateway around its revocation, and later reads the last commit time of those writes.
-On the code before the fix of the returning leader, 7 of 16 seeds reported that bug. Five mutants remove one rule each, and are found within 13 seeds.
+On the code before the fix of the returning leader, 7 of 16 seeds reported that bug. Five mutants remove one rule each, and are found within 16 seeds.
 
 The mutant that records provisional denials first survived. Giving a scope back to an account adds a fence, which sent the write back for a fresh proof anyway.
 The workload now repeats the removal, whose fence the later update shares. A deadline that is dated at the arrival has no mutant: the fence's 100 ms for clock skew hide it, so a unit test covers it.

@@ -35,7 +35,7 @@ tessaly bench check --dataset varied --tokens 200000 --accounts 20000 --warm-up 
 The messages were expected to gain 0.8 ms, the sum of their mean waits, and gained under 0.2. An earlier model-run prototype that removed the same waits and that of the round had gained about 1 ms, which agrees.
 
 Rounds that revocations start carry the other writes too, so [the trade of CPU for latency](shared-links.md#options) did not appear. It would in a load of revocations alone, where a store starts up to 2,000 rounds a second.
-Rounds without a revocation are 3 ms apart, and not 4: a longer interval outlasts a spare follower's wait for a frame, and costs other writes over 1 ms at p99.
+Rounds without a revocation are 3 ms apart, and not 4: a longer interval outlasts a spare follower's wait for a frame, and costs other writes over 1 ms at p99. The 3 ms were not measured by themselves.
 
 At the peak rate of small writes on four cores, three alternating pairs gave 21,800, 19,800 and 19,200 writes/s before the offers and the shorter waits, and 21,300, 22,200 and 21,400 after.
 

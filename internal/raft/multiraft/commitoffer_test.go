@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -36,10 +37,13 @@ func TestWaiterIsNotifiedOnlyByAnAcknowledgementInItsTerm(t *testing.T) {
 
 // offerEntry proposes an entry, and returns a channel for its offer.
 func offerEntry(t *testing.T, leader *testStore, term, witnessID uint64) <-chan *nodepb.CommitOffer {
-	offers := make(chan *nodepb.CommitOffer, 1)
-	index, err := leader.getReplica().QueueProposal(term, []byte("offered"))
+	replica, offers := leader.getReplica(), make(chan *nodepb.CommitOffer, 1)
+	index, err := replica.QueueProposal(term, []byte("offered"))
 	require.NoError(t, err)
-	leader.getReplica().OfferCommit(term, index, witnessID, func(offer *nodepb.CommitOffer) { offers <- offer })
+	replica.OfferCommit(term, index, witnessID, func(offer *nodepb.CommitOffer) {
+		assert.GreaterOrEqual(t, replica.log.LastPosition().Index, index, "the leader's entry must be durable")
+		offers <- offer
+	})
 	leader.host.Flush()
 	return offers
 }
