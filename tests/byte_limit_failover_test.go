@@ -31,7 +31,13 @@ func TestElectionRefillsNoBytesThatOneOfManyShardsUsed(t *testing.T) {
 	require.NoError(t, c.KillNodes("b1"))
 	leader := c.waitForLeader(account, "a1", "c1")
 	count += writeUntilRefused()
+	elapsed := time.Since(start)
+	var leaders []string
+	c.waitUntil(func() error {
+		leaders = c.GetLeaders(c.ctx)
+		return expectTrue(!slices.Contains(leaders, ""), "leaders=%q", leaders)
+	})
 	// The new leader enforces the part of the limit of all of its shards.
-	ledShards := slices.DeleteFunc(c.GetLeaders(c.ctx), func(name string) bool { return name != leader })
-	require.LessOrEqual(t, count, 1+writesPerMinute*(float64(len(ledShards))/shardCount+time.Since(start).Minutes()))
+	ledShards := slices.DeleteFunc(leaders, func(name string) bool { return name != leader })
+	require.LessOrEqual(t, count, 1+writesPerMinute*(float64(len(ledShards))/shardCount+elapsed.Minutes()))
 }
