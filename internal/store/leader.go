@@ -30,8 +30,8 @@ const (
 	targetProposalBytes = 256 << 10
 	// maxEntryBytes leaves room for the earlier entries of a proposal.
 	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
-	// The leaders of a cluster cache cachedRowCount rows in 24 MiB, and each at most a minCacheDivisor-th of them.
-	cachedRowCount  = 128 << 10
+	// The leaders of a cluster cache rowCacheBytes of rows, and each at most a minCacheDivisor-th of that.
+	rowCacheBytes   = 24 << 20
 	minCacheDivisor = 12
 )
 
@@ -109,7 +109,7 @@ func (r *replica) runLeader(ctx context.Context, term uint64, confirmationTime t
 		options:    &r.store.options,
 		term:       term,
 		ctx:        ctx,
-		overlay:    overlay.Overlay{CacheRowCount: cachedRowCount / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
+		overlay:    overlay.Overlay{CacheBytes: rowCacheBytes / int(max(r.store.options.Topology.Get().GetShardCount(), minCacheDivisor))},
 		position:   r.applier.applied.get().GetPosition(),
 	}
 	l.inheritedSequence, l.startTime = l.position.GetSequence(), l.options.Clock.Monotonic()

@@ -2,44 +2,89 @@ package overlay
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
-// cacheSlotBytes bounds the key and value of a cached row.
-const cacheSlotBytes = 189
+const (
+	// A record is key_size[2] value_size[2] is_found[1] key value, and has at most maxRecordBytes.
+	recordHeaderBytes, maxRecordBytes = 5, 4 << 10
+	// bytesPerSlot of records have one slot.
+	bytesPerSlot = 128
+)
 
-// rowCache is a direct-mapped cache of applied rows, and of their absence. It holds no pointer for the garbage
-// collector to follow.
-type rowCache []cacheSlot
-
-// cacheSlot is empty if keySize is zero.
-type cacheSlot struct {
-	keySize, valueSize uint8
-	isFound            bool
-	data               [cacheSlotBytes]byte
+// rowCache holds applied rows, and their absence, in a ring of records that overwrites the oldest. A direct-mapped
+// table finds a key's newest record. It holds no pointer for the garbage collector to follow.
+type rowCache struct {
+	ring []byte
+	// A position counts the bytes before a record, from the start of the first pass. end follows the newest record. It
+	// starts in the third pass, so that the position zero of an empty slot has been overwritten.
+	slots []uint64
+	end   uint64
 }
 
-// isCacheable selects the rows that many requests read: a shard's singletons, and the state of an account.
-// No range delete covers them.
-func isCacheable(key []byte) bool {
+func newRowCache(byteCount int) *rowCache {
+	return &rowCache{ring: make([]byte, byteCount), slots: make([]uint64, byteCount/bytesPerSlot+1), end: 2*uint64(byteCount) + 1}
+}
+
+// isShared selects the rows that many requests read: a shard's singletons, and the state of an account.
+func isShared(key []byte) bool {
 	return len(key) == 1 || len(key) > 1 && (logentry.KindOf(key) == logentry.KindAccount || logentry.KindOf(key) == logentry.KindAccountRevocation)
 }
 
-func (c rowCache) findSlot(key []byte) *cacheSlot { return &c[xxhash.Sum64(key)%uint64(len(c))] }
+// isCacheable adds a token's rows, which one revocation reads twice. No range delete covers a cacheable row.
+func isCacheable(key []byte) bool {
+	return isShared(key) || len(key) > 1 && (logentry.KindOf(key) == logentry.KindToken || logentry.KindOf(key) == logentry.KindTokenMarker)
+}
 
-func (s *cacheSlot) hasKey(key []byte) bool { return bytes.Equal(s.data[:s.keySize], key) }
+func (c *rowCache) findSlot(key []byte) *uint64 {
+	return &c.slots[xxhash.Sum64(key)%uint64(len(c.slots))]
+}
 
-func (s *cacheSlot) copyValue() []byte { return bytes.Clone(s.data[s.keySize:][:s.valueSize]) }
+// getRow returns a copy of the value.
+func (c *rowCache) getRow(key []byte) (value []byte, isFound, isCached bool) {
+	position, size := *c.findSlot(key), uint64(len(c.ring))
+	if position+size < c.end {
+		return nil, false, false
+	}
+	record := c.ring[position%size:]
+	keySize, valueSize := binary.LittleEndian.Uint16(record), binary.LittleEndian.Uint16(record[2:])
+	if !bytes.Equal(record[recordHeaderBytes:][:keySize], key) {
+		return nil, false, false
+	}
+	return bytes.Clone(record[recordHeaderBytes+keySize:][:valueSize]), record[4] != 0, true
+}
 
-// setRow replaces the slot's row, or empties the slot if the new row does not fit.
-func (s *cacheSlot) setRow(key, value []byte, isFound bool) {
-	if len(key)+len(value) > cacheSlotBytes {
-		s.keySize = 0
+// setRow replaces the row of the key's slot, or empties the slot if the new row does not fit.
+func (c *rowCache) setRow(key, value []byte, isFound bool) {
+	slot, size, recordSize := c.findSlot(key), uint64(len(c.ring)), uint64(recordHeaderBytes+len(key)+len(value))
+	if recordSize > min(maxRecordBytes, size) {
+		*slot = 0
 		return
 	}
-	s.keySize, s.valueSize, s.isFound = uint8(len(key)), uint8(len(value)), isFound
-	copy(s.data[copy(s.data[:], key):], value)
+	if remaining := size - c.end%size; remaining < recordSize {
+		c.end += remaining
+	}
+	record := c.ring[c.end%size:]
+	binary.LittleEndian.PutUint16(record, uint16(len(key)))
+	binary.LittleEndian.PutUint16(record[2:], uint16(len(value)))
+	if record[4] = 0; isFound {
+		record[4] = 1
+	}
+	copy(record[recordHeaderBytes+copy(record[recordHeaderBytes:], key):], value)
+	*slot, c.end = c.end, c.end+recordSize
+}
+
+// applyMutation keeps a row that is not shared out of the cache, so that a bulk write of tokens evicts few accounts.
+func (c *rowCache) applyMutation(applied *logentry.Mutation) {
+	if key := applied.GetKey(); isShared(key) {
+		c.setRow(key, applied.GetValue(), applied.GetType() == logentry.MutationType_MUTATION_TYPE_PUT)
+	} else if isCacheable(key) {
+		if _, _, isCached := c.getRow(key); isCached {
+			*c.findSlot(key) = 0
+		}
+	}
 }

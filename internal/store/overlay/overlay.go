@@ -17,8 +17,8 @@ const (
 
 // Overlay holds consecutive in-flight entries. The zero value is empty. It is not safe for concurrent use.
 type Overlay struct {
-	// CacheRowCount is the number of applied rows that readers cache. It must not change after NewReader.
-	CacheRowCount int
+	// CacheBytes is the size of the applied rows that readers cache. It must not change after NewReader.
+	CacheBytes int
 
 	entries   []sizedEntry
 	byteCount int
@@ -27,7 +27,7 @@ type Overlay struct {
 	// peakRowCount is the largest size of rows since it was created.
 	peakRowCount int
 	// cache saves reads of the base. It agrees with every base for the keys that are not in rows.
-	cache rowCache
+	cache *rowCache
 	// filters saves reads of absent rows, with the same guarantee. It is nil until NewReader.
 	filters *absenceFilters
 }
@@ -85,8 +85,8 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 
 func (o *Overlay) updateCache(applied *logentry.Mutation) {
 	key := applied.GetKey()
-	if o.cache != nil && isCacheable(key) {
-		o.cache.findSlot(key).setRow(key, applied.GetValue(), applied.GetType() == logentry.MutationType_MUTATION_TYPE_PUT)
+	if o.cache != nil {
+		o.cache.applyMutation(applied)
 	}
 	if filter, _ := o.filters.selectFilter(key); filter != nil {
 		filter.addRow(key)
@@ -96,7 +96,7 @@ func (o *Overlay) updateCache(applied *logentry.Mutation) {
 // DiscardAfter drops the entries above sequence, which never entered the log.
 func (o *Overlay) DiscardAfter(sequence uint64) {
 	entries := o.entries
-	*o = Overlay{CacheRowCount: o.CacheRowCount, cache: o.cache, filters: o.filters}
+	*o = Overlay{CacheBytes: o.CacheBytes, cache: o.cache, filters: o.filters}
 	for _, held := range entries {
 		if held.entry.GetSequence() <= sequence {
 			o.Add(held.entry, held.byteCount)
@@ -109,7 +109,7 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 // range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
 func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
 	if o.cache == nil {
-		o.cache, o.filters = make(rowCache, max(o.CacheRowCount, 1)), new(absenceFilters)
+		o.cache, o.filters = newRowCache(o.CacheBytes), new(absenceFilters)
 	}
 	return reader{base, o}
 }
@@ -131,12 +131,12 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	if !isCacheable(key) {
 		return r.Reader.Get(key)
 	}
-	slot := r.overlay.cache.findSlot(key)
-	if slot.hasKey(key) {
-		return slot.copyValue(), slot.isFound, nil
+	if value, found, isCached := r.overlay.cache.getRow(key); isCached {
+		return value, found, nil
 	}
-	if value, found, err = r.Reader.Get(key); err == nil {
-		slot.setRow(key, value, found)
+	// An absent token is about to be issued.
+	if value, found, err = r.Reader.Get(key); err == nil && (found || isShared(key)) {
+		r.overlay.cache.setRow(key, value, found)
 	}
 	return value, found, err
 }

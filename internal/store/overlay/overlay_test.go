@@ -32,7 +32,7 @@ func replayEntries(entries []*logentry.Entry) registrytest.Rows {
 
 // The base may be ahead of what the overlay has dropped, as it is while the applier runs concurrently.
 func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
-	// The first three keys are cached, unless their value is the long one.
+	// The first four keys are cached, if they fit.
 	keys := rapid.SampledFrom([][]byte{
 		logentry.SingletonKey(logentry.KindWatermark), logentry.NameKey(logentry.KindAccount, "a"),
 		logentry.NameKey(logentry.KindAccountRevocation, "a"), logentry.NameKey(logentry.KindToken, "a"),
@@ -48,7 +48,7 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		inFlight := overlay.Overlay{CacheRowCount: rapid.IntRange(1, 8).Draw(t, "cache_row_count")}
+		inFlight := overlay.Overlay{CacheBytes: rapid.IntRange(0, 1024).Draw(t, "cache_bytes")}
 		var entries []*logentry.Entry
 		var appliedCount, removedCount int
 		t.Repeat(map[string]func(*rapid.T){
@@ -80,6 +80,17 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestAccountWithManyScopesIsReadOnce(t *testing.T) {
+	key := logentry.NameKey(logentry.KindAccount, "a")
+	base, inFlight := &countingReader{Rows: registrytest.Rows{string(key): make([]byte, 2000)}}, overlay.Overlay{CacheBytes: 64 << 10}
+	for range 2 {
+		value, _, err := inFlight.NewReader(base).Get(key)
+		require.NoError(t, err)
+		require.Len(t, value, 2000)
+	}
+	require.Equal(t, 1, base.getCount)
 }
 
 func buildRequestKey(bucket uint32, order uint64) []byte {
