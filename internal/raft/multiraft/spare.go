@@ -18,17 +18,11 @@ const (
 	maxSpareSyncLead    = 500 * time.Microsecond
 )
 
-// isSpareFollower reports whether the leader has a quorum with the usable voters that precede self. Those of its own zone come
-// first, because they have a round trip to spare. The others follow in the cyclic order of their IDs, from the leader's on.
-// Among three stores, each is then needed by one leader and is the spare of the other.
-func (c Configuration) isSpareFollower(leader, self uint64, isUsable func(storeID uint64) bool, shareZone func(firstID, secondID uint64) bool) bool {
-	isSelfNear := shareZone(leader, self)
+// isSpareFollower reports whether the leader has a quorum with the usable voters that lie between it and self, in the
+// cyclic order of their IDs. Among three stores, each is then needed by one leader and is the spare of the other.
+func (c Configuration) isSpareFollower(leader, self uint64, isUsable func(storeID uint64) bool) bool {
 	return slices.Contains(c.Voters, self) && self != leader && c.HasQuorum(func(voter uint64) bool {
-		isEarlier := voter-leader < self-leader
-		if isNear := shareZone(leader, voter); isNear != isSelfNear {
-			isEarlier = isNear
-		}
-		return voter == leader || isEarlier && isUsable(voter)
+		return voter == leader || voter-leader < self-leader && isUsable(voter)
 	})
 }
 

@@ -18,7 +18,7 @@ func TestLeaderHasAQuorumWithoutItsSpares(t *testing.T) {
 		leader, isUsable := configuration.Voters[0], func(storeID uint64) bool { return !slices.Contains(unusable, storeID) }
 		canCommit := configuration.HasQuorum(func(voter uint64) bool { return voter == leader || isUsable(voter) })
 		require.Equal(t, canCommit, configuration.HasQuorum(func(voter uint64) bool {
-			return voter == leader || isUsable(voter) && !configuration.isSpareFollower(leader, voter, isUsable, shareTestZone)
+			return voter == leader || isUsable(voter) && !configuration.isSpareFollower(leader, voter, isUsable)
 		}))
 	})
 }
@@ -27,18 +27,10 @@ func TestEachOfThreeStoresIsTheSpareOfOneLeader(t *testing.T) {
 	configuration, spares := Configuration{Voters: []uint64{5, 1 << 63, 9}}, map[uint64][]uint64{}
 	for _, leader := range configuration.Voters {
 		for _, follower := range configuration.Voters {
-			if configuration.isSpareFollower(leader, follower, func(uint64) bool { return true }, func(first, second uint64) bool { return first == second }) {
+			if configuration.isSpareFollower(leader, follower, func(uint64) bool { return true }) {
 				spares[leader] = append(spares[leader], follower)
 			}
 		}
 	}
 	require.Equal(t, map[uint64][]uint64{5: {1 << 63}, 9: {5}, 1 << 63: {9}}, spares)
-}
-
-func TestLeaderOfSixNeedsItsOwnZoneAndTwoOthers(t *testing.T) {
-	configuration := Configuration{Voters: []uint64{1, 2, 3, 4, 5, 6}}
-	spares := slices.DeleteFunc(slices.Clone(configuration.Voters), func(follower uint64) bool {
-		return !configuration.isSpareFollower(4, follower, func(uint64) bool { return true }, shareTestZone)
-	})
-	require.Equal(t, []uint64{2, 3}, spares)
 }

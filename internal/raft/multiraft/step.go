@@ -84,9 +84,7 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 				r.comparer.hasAccepted[message.GetFrom()] = !message.GetReject()
 			}
 		}
-		// No zone is a quorum, so an acknowledgement from the leader's own leaves it a round trip.
-		if r.writer.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index &&
-			!r.host.options.ShareZone(message.GetFrom(), r.host.options.StoreID) {
+		if r.writer.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
 			r.host.output.requireLogWrite()
 		}
 		if hasLostEntries(r.node, message) {
