@@ -20,6 +20,24 @@ At 96 shards, the scheduler and the runtime's monitor thread took 29%, Raft's ti
 | Before | 0.37 | 0.69 |
 | With both changes | 0.29 | 0.42 |
 
+Under load, in three alternating runs on a 32-vCPU AMD EPYC virtual machine. "After" also has the [larger cached rows and the early end of a segment](write-cost-floor.md), which were not timed apart.
+The host was busy during the first run of "Before". No answer was wrong, and no request failed.
+
+```sh
+tessaly bench check --dataset varied --tokens 200000 --accounts 20000 --warm-up 3s --duration 5s [--shards 96] [--rate 9000 --write-rate 300]
+```
+
+| | Before | After |
+|---|---|---|
+| Cores, 12 shards | 9.43; 9.43; 8.80 | 9.21; 9.31; 8.92 |
+| Cores, 96 shards | 10.58; 10.47; 10.25 | 9.87; 10.17; 9.83 |
+| Check p99 in ms, 12 shards | 13.1; 7.9; 6.4 | 7.0; 7.6; 6.8 |
+| Check p99 in ms, 96 shards | 19.1; 7.3; 6.6 | 6.8; 6.7; 6.6 |
+| Cores at a twentieth of the load | 2.97; 2.81; 2.73 | 2.71; 2.85; 2.54 |
+
+So 96 shards cost 7 to 10% more than 12, instead of 11 to 16%. The other differences are within the noise. In a local profile, the largest remaining costs of a shard were its applier, which writes
+ten times a second, and its three feeds to the vault. A longer interval would need a higher limit on the apply lag, and was not tried.
+
 Failover is unchanged. With a zone cut off, the longest write took 229 and 248 ms before, and 187 and 214 ms after.
 
 ## Rejected
