@@ -22,6 +22,8 @@ type simulatedGateway struct {
 	linkSet                           freshness.LinkSet
 	links                             [3]*simulatedLink
 	isProbeOutdated, isRoundScheduled bool
+	// No probe is replaced before probeTime.
+	probeTime time.Duration
 
 	// The clocks run at clockRate, and lag by the time that faults have removed.
 	clockRate             float64
@@ -54,6 +56,7 @@ func (g *simulatedGateway) start() {
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
 		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.Witness](g.simulator, nil, witness{g.simulator, g.number}))
 	g.leader = nil
+	g.delayProbe()
 }
 
 func (g *simulatedGateway) readClocks() freshness.Instant {
@@ -160,6 +163,7 @@ func (g *simulatedGateway) subscribe(leader *simulatedLeader) {
 		w.schedule(w.drawDuration(200*time.Millisecond), func() { g.execute(func() { g.subscribe(previous) }) })
 	}
 	g.leader = leader
+	g.delayProbe()
 	g.requestRetransmission()
 	g.sendRequests()
 }

@@ -34,6 +34,13 @@ func (g *simulatedGateway) reopenLinks() {
 	}
 }
 
+// delayProbe sometimes lets rounds repeat the probe of an earlier holder or subscription. No answer may depend on when it is replaced.
+func (g *simulatedGateway) delayProbe() {
+	if w := g.simulator; w.hasFaults() && w.random.IntN(2) == 0 {
+		g.probeTime = w.now + w.drawDuration(time.Second)
+	}
+}
+
 // requestRound sends a round soon, which later requests share.
 func (g *simulatedGateway) requestRound() {
 	if w := g.simulator; !g.isRoundScheduled {
@@ -44,7 +51,7 @@ func (g *simulatedGateway) requestRound() {
 
 func (g *simulatedGateway) sendRound() {
 	w, now := g.simulator, g.readClocks()
-	if g.isRoundScheduled = false; g.isProbeOutdated || g.holder.NeedsProbe() {
+	if g.isRoundScheduled = false; w.now >= g.probeTime && (g.isProbeOutdated || g.holder.NeedsProbe()) {
 		probe := g.holder.CreateProbe()
 		for _, target := range g.links {
 			target.unsent, target.hasProbe = &probe, true
