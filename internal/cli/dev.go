@@ -76,6 +76,9 @@ started, paused nodes are resumed and the network is healed; its configuration s
 			return app.printResult(cluster.Manifest(), func(output io.Writer) {
 				printDevStatus(output, cluster.Manifest())
 				fmt.Fprintf(output, "\nTo use the cluster:\n  export %s=%s\n", profileVariable, cluster.ClientConfigFile())
+				if cluster.Manifest().VaultCAFile != "" {
+					fmt.Fprintf(output, "  export %s=%s\n", vaultProfileVariable, cluster.VaultClientConfigFile())
+				}
 			})
 		},
 	}
