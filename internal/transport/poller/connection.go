@@ -163,7 +163,10 @@ func (c *Connection) RunTasks() (isStillReader bool) {
 func (c *Connection) takeTask() (task Task) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.tasks) > 0 {
+	if len(c.tasks) == 1 {
+		// The next Post needs no allocation.
+		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[:0]
+	} else if len(c.tasks) > 1 {
 		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[1:]
 	}
 	c.hasTasks.Store(len(c.tasks) > 0)

@@ -24,7 +24,7 @@ const (
 	// minKernelWaitProcessors keeps a runner, which holds its processor during a system call, from delaying other goroutines.
 	minKernelWaitProcessors = 3
 
-	// Runners that occupy most processors let the other goroutines run after each yieldInterval, for at most yieldTimeout. So
+	// Runners that occupy three quarters of the processors let the other goroutines run after each yieldInterval, for at most yieldTimeout. So
 	// Raft and revocations pass an overload of checks, and checks keep a share during a flood of writes.
 	yieldInterval = time.Millisecond
 	yieldTimeout  = 2 * time.Millisecond
@@ -39,7 +39,6 @@ type runner struct {
 	run        func()
 	buffer     eventBuffer
 	pollWaiter nonblocking.PollWaiter
-	thread     preemptingThread
 	// busyTime is the time of the last wait or yield.
 	busyTime time.Duration
 	// scheduleTime is that of the last rescheduling before a wait in the kernel.
@@ -56,8 +55,10 @@ func newRunner(owner *Poller) *runner {
 }
 
 func (r *runner) serveTurns() {
+	var thread preemptingThread
+	defer thread.restore()
 	for {
-		state, next, isRunning := r.takeTurn()
+		state, next, isRunning := r.takeTurn(&thread)
 		if !isRunning {
 			return
 		}
@@ -72,7 +73,7 @@ func (r *runner) serveTurns() {
 }
 
 // takeTurn waits for a turn, unless the runner is no longer needed.
-func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
+func (r *runner) takeTurn(thread *preemptingThread) (state slot, next turn, isRunning bool) {
 	p, now := r.poller, ReadClock()
 	p.timers.runDue(now)
 	p.mutex.Lock()
@@ -82,7 +83,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	} else if now-r.busyTime > yieldInterval {
 		if p.runnerCount > p.processorCount {
 			// A stall has ended.
-			r.stop()
+			p.removeRunner(r)
 			return slot{}, turn{}, false
 		}
 		now = r.yield(now)
@@ -91,10 +92,10 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 		r.collectEvents(now)
 	}
 	for p.queue.length == 0 && !p.isWaiting.Load() && !p.isClosing {
-		now = r.waitForEvents(now)
+		now = r.waitForEvents(now, thread)
 	}
 	if p.queue.length == 0 {
-		r.stop()
+		p.removeRunner(r)
 		return slot{}, turn{}, false
 	}
 	p.observeProgress(now)
@@ -107,16 +108,10 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	return state, next, true
 }
 
-// stop requires the poller's mutex.
-func (r *runner) stop() {
-	r.thread.restore()
-	r.poller.removeRunner(r)
-}
-
 // yield releases the poller's mutex meanwhile, and returns the time.
 func (r *runner) yield(now time.Duration) time.Duration {
 	p := r.poller
-	if isSaturated := 2*p.runnerCount > p.processorCount; isSaturated || r.hasLeftRuntimePoller {
+	if isSaturated := p.runnerCount >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
 		p.yieldingCount++
 		p.mutex.Unlock()
 		if r.hasLeftRuntimePoller = isSaturated; isSaturated {
@@ -145,7 +140,7 @@ func (r *runner) collectEvents(now time.Duration) {
 }
 
 // waitForEvents releases the poller's mutex meanwhile, and returns the time. It may find no event.
-func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
+func (r *runner) waitForEvents(startTime time.Duration, thread *preemptingThread) time.Duration {
 	p := r.poller
 	waitsInKernel := p.meanWaitTime < maxKernelWaitTime && p.processorCount >= minKernelWaitProcessors
 	if p.isWaiting.Store(true); !waitsInKernel && p.runnerCount == 1 {
@@ -160,10 +155,10 @@ func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 			runtime.Gosched()
 			r.scheduleTime = startTime
 		}
-		r.thread.enable()
+		thread.enable()
 		events = p.events.waitInKernel(&r.buffer)
 	} else {
-		r.thread.restore()
+		thread.restore()
 		events = p.events.waitInRuntime(&r.buffer)
 	}
 	now := ReadClock()
