@@ -216,13 +216,10 @@ func (c *connection) readFrames() {
 
 // choosePoller keeps the connections that carry inline calls in the poller, and those with a bulk stream out of it.
 func (c *connection) choosePoller(ready *stream) {
-	switch {
-	case ready.isBulk.Load():
+	if ready.isBulk.Load() {
 		c.socket.Attach()
-	case !ready.isStarted && !ready.method.isInline:
-	case c.socket.SuggestDetach():
-		set, _ := c.listWorkingSet()
-		c.socket.SetWorkingSet(set)
+	} else if ready.isStarted || ready.method.isInline {
+		c.socket.SuggestDetach()
 	}
 }
 

@@ -44,7 +44,6 @@ type Connection struct {
 	isAtBoundary bool
 	// skippedMessageCount is the number of calls of SuggestDetach that are still to be ignored.
 	skippedMessageCount int
-	workingSet          WorkingSet
 
 	// hasTasks mirrors len(tasks) > 0.
 	hasTasks atomic.Bool
@@ -229,9 +228,6 @@ func (c *Connection) SuggestDetach() (hasDetached bool) {
 	c.attached, c.fileDescriptor, c.mayHaveInput, c.age = nil, duplicate, true, inputAge{readyTime: ReadClock()}
 	return true
 }
-
-// SetWorkingSet is called by the reader, with the memory that resume uses.
-func (c *Connection) SetWorkingSet(set WorkingSet) { c.workingSet = set }
 
 // Attach gives the reader a goroutine of its own, until SuggestDetach succeeds again. The result is valid until then.
 func (c *Connection) Attach() *nonblocking.Connection {

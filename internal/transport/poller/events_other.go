@@ -23,8 +23,3 @@ func (*eventSet) waitInKernel(*eventBuffer) []event  { return nil }
 func (*eventSet) waitInRuntime(*eventBuffer) []event { return nil }
 
 func countUnreadBytes(int) int { return 0 }
-
-type preemptingThread struct{}
-
-func (*preemptingThread) enable()  {}
-func (*preemptingThread) restore() {}

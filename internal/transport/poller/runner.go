@@ -55,15 +55,12 @@ func newRunner(owner *Poller) *runner {
 }
 
 func (r *runner) serveTurns() {
-	var thread preemptingThread
-	defer thread.restore()
 	for {
-		state, next, isRunning := r.takeTurn(&thread)
+		state, next, isRunning := r.takeTurn()
 		if !isRunning {
 			return
 		}
 		if connection := state.connection; connection != nil && connection.claimReader(r, next, state.hasEnded) {
-			connection.workingSet.load()
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
@@ -73,7 +70,7 @@ func (r *runner) serveTurns() {
 }
 
 // takeTurn waits for a turn, unless the runner is no longer needed.
-func (r *runner) takeTurn(thread *preemptingThread) (state slot, next turn, isRunning bool) {
+func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	p, now := r.poller, ReadClock()
 	p.timers.runDue(now)
 	p.mutex.Lock()
@@ -92,7 +89,7 @@ func (r *runner) takeTurn(thread *preemptingThread) (state slot, next turn, isRu
 		r.collectEvents(now)
 	}
 	for p.queue.length == 0 && !p.isWaiting.Load() && !p.isClosing {
-		now = r.waitForEvents(now, thread)
+		now = r.waitForEvents(now)
 	}
 	if p.queue.length == 0 {
 		p.removeRunner(r)
@@ -140,7 +137,7 @@ func (r *runner) collectEvents(now time.Duration) {
 }
 
 // waitForEvents releases the poller's mutex meanwhile, and returns the time. It may find no event.
-func (r *runner) waitForEvents(startTime time.Duration, thread *preemptingThread) time.Duration {
+func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 	p := r.poller
 	waitsInKernel := p.meanWaitTime < maxKernelWaitTime && p.processorCount >= minKernelWaitProcessors
 	if p.isWaiting.Store(true); !waitsInKernel && p.runnerCount == 1 {
@@ -155,10 +152,8 @@ func (r *runner) waitForEvents(startTime time.Duration, thread *preemptingThread
 			runtime.Gosched()
 			r.scheduleTime = startTime
 		}
-		thread.enable()
 		events = p.events.waitInKernel(&r.buffer)
 	} else {
-		thread.restore()
 		events = p.events.waitInRuntime(&r.buffer)
 	}
 	now := ReadClock()
