@@ -52,7 +52,7 @@ type stripe struct {
 
 // NewTracker returns a tracker that reports nothing until Run.
 func NewTracker(options TrackerOptions) *Tracker {
-	return &Tracker{options: options, pending: map[uint32][]byte{}}
+	return &Tracker{options: options, filter: make([]uint32, filterLength), pending: map[uint32][]byte{}}
 }
 
 // Record notes a use of the token. It only appends to a buffer.
@@ -93,9 +93,6 @@ func (t *Tracker) collectUses(shardCount uint32) {
 		selected.mutex.Lock()
 		selected.ids, selected.collectedIDs = selected.collectedIDs[:0], selected.ids
 		selected.mutex.Unlock()
-		if t.filter == nil && len(selected.collectedIDs) > 0 {
-			t.filter = make([]uint32, filterLength)
-		}
 		for index := range selected.collectedIDs {
 			t.collectUse(&selected.collectedIDs[index], now, shardCount)
 		}
