@@ -53,7 +53,7 @@ func TestDeploymentGuide(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	c, directory, scripts := &testCluster{t: t, ctx: ctx}, t.TempDir(), listScripts(t, "deployment.md")
-	require.Len(t, scripts, 4)
+	require.Len(t, scripts, 5)
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	runScript := func(script string) string {
@@ -74,7 +74,7 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	// Unlike the other commands, `vault status` does not wait for a node that is starting.
 	runScript("for attempt in {1..600}; do tessaly vault status --vault-config vault/vault-client.toml && break; sleep 0.2; done")
-	output := runScript(scripts[2] + scripts[3] + "tessaly token get - < deployer.token")
+	output := runScript(scripts[2] + scripts[3] + scripts[4] + "tessaly token get - < deployer.token")
 	require.Contains(t, output, "is bootstrapped: 6 nodes, 12 shards")
 	require.Regexp(t, `state: +healthy`, output)
 	require.Regexp(t, `scopes: +tessaly:write:payments/`, output)
@@ -82,6 +82,7 @@ func TestDeploymentGuide(t *testing.T) {
 		if status := runScript("tessaly vault status --vault-config vault/vault-client.toml"); !regexp.MustCompile(`gaps: +0`).MatchString(status) {
 			return fmt.Errorf("expected no gap:\n%s", status)
 		}
-		return nil
+		events := runScript("tessaly vault events --vault-config vault/vault-client.toml || test $? = 3")
+		return expectTrue(strings.Contains(events, `"issue_token"`), "events=%s, expected the deployer's token", events)
 	})
 }

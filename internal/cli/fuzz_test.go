@@ -45,7 +45,7 @@ func FuzzParseNodeDescription(f *testing.F) {
 		if node, err := new(nodeFlags).parseNode(description); err == nil {
 			require.NoError(t, config.ValidateListenAddress("node_address", node.AdvertisedAddresses().NodeAddress))
 		}
-		if nodes, err := parseVaultNodes([]string{description}, nil); err == nil {
+		if nodes, err := parseVaultNodes([]string{description}, nil, nil); err == nil {
 			require.Len(t, nodes, 1)
 		}
 	})

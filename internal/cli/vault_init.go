@@ -15,10 +15,10 @@ import (
 func newVaultInitCommand(app *application) *cobra.Command {
 	var directory string
 	var deployment setup.Deployment
-	var nodes []string
+	var nodes, seeds []string
 	var stores map[string]string
 	command := &cobra.Command{
-		Use:   "init --dir DIR --cluster-id ID --node DESCRIPTION... --store NAME=HOST:PORT...",
+		Use:   "init --dir DIR --cluster-id ID --node DESCRIPTION... --seed HOST:PORT...",
 		Short: "Create the vault's CA, keys and configuration files",
 		Long: `Write a new vault CA, a keyring for each copy, a directory for each node, and the first vault operator's
 profile. The nodes of one zone form one copy.
@@ -30,10 +30,10 @@ Run this where no operator of the live cluster has access. Give the stores only 
 		Example: `  tessaly vault init --dir vault --cluster-id "$CLUSTER_ID" --live-ca prod/ca.crt \
     --node name=vault-a,zone=a,host=10.0.1.9 --node name=vault-b,zone=b,host=10.0.2.9 \
     --node name=vault-c,zone=c,host=10.0.3.9 \
-    --store a1=10.0.1.1:7402 --store b1=10.0.2.1:7402 --store c1=10.0.3.1:7402`,
+    --seed stores.example.com:7402`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
-			if deployment.Nodes, err = parseVaultNodes(nodes, stores); err != nil {
+			if deployment.Nodes, err = parseVaultNodes(nodes, seeds, stores); err != nil {
 				return err
 			}
 			output := setup.Directory(directory)
@@ -51,12 +51,13 @@ Run this where no operator of the live cluster has access. Give the stores only 
 	flags.StringVar(&deployment.ClusterID, "cluster-id", "", "the `ID` of the live cluster")
 	flags.StringVar(&deployment.LiveCAFile, "live-ca", "", "the live CA's certificate `file`; without it, copy that file to each node as live-ca.crt")
 	flags.StringArrayVar(&nodes, "node", nil, "`description` of one vault node; repeatable")
-	flags.StringToStringVar(&stores, "store", nil, "a store and its node address as `NAME=HOST:PORT`; repeatable")
-	requireVaultFlags(command, "dir", "cluster-id", "node", "store")
+	flags.StringArrayVar(&seeds, "seed", nil, "node `address` of any stores, such as one DNS name for all; repeatable")
+	flags.StringToStringVar(&stores, "store", nil, "a store and the node address to dial it at, as `NAME=HOST:PORT`; repeatable")
+	requireVaultFlags(command, "dir", "cluster-id", "node")
 	return command
 }
 
-func parseVaultNodes(descriptions []string, stores map[string]string) ([]setup.Config, error) {
+func parseVaultNodes(descriptions, seeds []string, stores map[string]string) ([]setup.Config, error) {
 	members, nodes := make([]setup.Member, len(descriptions)), make([]setup.Config, len(descriptions))
 	for index, description := range descriptions {
 		described, err := new(nodeFlags).parseNode(description)
@@ -65,7 +66,7 @@ func parseVaultNodes(descriptions []string, stores map[string]string) ([]setup.C
 		}
 		members[index] = setup.Member{Name: described.Name, Zone: described.Zone, Address: described.AdvertisedAddresses().GRPCAddress}
 		nodes[index] = setup.DefaultConfig()
-		nodes[index].Name, nodes[index].Nodes, nodes[index].Stores = described.Name, members, stores
+		nodes[index].Name, nodes[index].Nodes, nodes[index].Seeds, nodes[index].Stores = described.Name, members, seeds, stores
 		nodes[index].Listen = setup.Listen{GRPCAddress: described.Listen.GRPCAddress, HTTPAddress: described.Listen.HTTPAddress}
 	}
 	for index := range nodes {

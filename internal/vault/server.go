@@ -79,6 +79,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.archive.WaitForFailure(ctx) })
 	group.Go(func() error { inheritance.run(ctx); return nil })
+	group.Go(func() error { s.stores.AskSeeds(ctx, s.config.Seeds, s.logger); return nil })
 	group.Go(func() error { s.ingester.Run(ctx); return nil })
 	group.Go(func() error { restores.manager.Run(ctx); return nil })
 	group.Go(func() error { return ignoreError(grpcServer.Serve(s.grpcListener), grpc.ErrServerStopped) })

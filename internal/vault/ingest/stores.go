@@ -187,18 +187,23 @@ func selectShardCount(reportCounts map[uint32]int, pinnedCount uint32) (uint32, 
 }
 
 func (s *Stores) pollStore(ctx context.Context, store *Store, computeAcknowledgements acknowledgementFunc) (*nodepb.DescribeFeedResponse, error) {
-	description, err := nodepb.NewFeedServiceClient(store.pollConnection).DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
+	description, err := s.describeFeed(ctx, store.pollConnection)
 	if err != nil {
 		return nil, fmt.Errorf("store=%s: %w", store.Name, err)
-	}
-	if expected := s.credentials.Identity().ClusterID; description.GetClusterId() != expected {
-		return nil, fmt.Errorf("store=%s has cluster_id=%q, expected %q", store.Name, description.GetClusterId(), expected)
 	}
 	if request := computeAcknowledgements(description); len(request.GetHeads()) > 0 {
 		// Acknowledgements are cumulative, so the next poll repeats a failed one.
 		_, _ = nodepb.NewFeedServiceClient(store.pollConnection).AcknowledgeArchive(ctx, request)
 	}
 	return description, nil
+}
+
+func (s *Stores) describeFeed(ctx context.Context, connection *transport.Connection) (*nodepb.DescribeFeedResponse, error) {
+	description, err := nodepb.NewFeedServiceClient(connection).DescribeFeed(ctx, &nodepb.DescribeFeedRequest{})
+	if expected := s.credentials.Identity().ClusterID; err == nil && description.GetClusterId() != expected {
+		return nil, fmt.Errorf("cluster_id=%q, expected %q", description.GetClusterId(), expected)
+	}
+	return description, err
 }
 
 func (s *Stores) updateMember(member *nodepb.FeedStore) error {

@@ -46,9 +46,11 @@ type Config struct {
 	TLS     config.TLS `toml:"tls"`
 	Storage Storage    `toml:"storage"`
 	Testing Testing    `toml:"testing,omitempty"`
+	// Seeds are node addresses of any stores, which the vault asks for the others while it reaches none.
+	Seeds []string `toml:"seeds,omitempty"`
 	// Stores maps store names to node addresses. The vault learns the other stores from these, and dials these
 	// at the given address instead of the advertised one.
-	Stores map[string]string `toml:"stores"`
+	Stores map[string]string `toml:"stores,omitempty"`
 	// Nodes lists every vault node of every copy. Each node's file must have them in the same order.
 	Nodes []Member `toml:"nodes"`
 
@@ -121,8 +123,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("minimum_free_space=%s, expected a size that is not negative", c.MinimumFreeSpace)
 	case c.FillAlarmHorizon.Duration < 0:
 		return fmt.Errorf("fill_alarm_horizon=%s, expected a duration that is not negative", c.FillAlarmHorizon)
-	case len(c.Stores) == 0:
-		return errors.New("stores is empty, expected at least one store's name and node address")
+	case len(c.Stores) == 0 && len(c.Seeds) == 0:
+		return errors.New("seeds and stores are empty, expected at least one store's node address")
 	}
 	return cmp.Or(
 		config.ValidateListenAddress("listen.grpc_address", c.Listen.GRPCAddress),
@@ -134,6 +136,11 @@ func (c *Config) Validate() error {
 }
 
 func (c *Config) validateMembers() error {
+	for _, address := range c.Seeds {
+		if err := config.ValidateDialAddress("seeds", address); err != nil {
+			return err
+		}
+	}
 	for name, address := range c.Stores {
 		if err := cmp.Or(pki.ValidateName("stores", name), config.ValidateDialAddress("stores."+name, address)); err != nil {
 			return err
