@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
@@ -77,9 +78,11 @@ func computeP99(latencies []time.Duration) float64 {
 
 func (t *Target) measureSizes(ctx context.Context, sample *ChurnSample) error {
 	nodes, err := t.listNodeStatuses(ctx)
+	// A store's memory is not the gateway's.
+	hasPlainGateway := slices.ContainsFunc(nodes, func(node *tessalyv1.NodeStatus) bool { return node.GetStore() == nil })
 	for _, node := range nodes {
 		sample.LogBytes = max(sample.LogBytes, node.GetStore().GetLogBytes())
-		if gateway := node.GetGateway(); gateway != nil {
+		if gateway := node.GetGateway(); gateway != nil && (node.GetStore() == nil || !hasPlainGateway) {
 			sample.TokenCount, sample.IndexBytes = max(sample.TokenCount, gateway.GetTokenCount()), max(sample.IndexBytes, gateway.GetIndexBytes())
 			sample.ResidentBytes = max(sample.ResidentBytes, node.GetProcess().GetResidentBytes())
 		}
