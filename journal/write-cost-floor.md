@@ -52,5 +52,6 @@ A [commit offer](commit-offers.md) also needs two stores to be a quorum, so with
 | Idea | Bound on its gain | Why not |
 |---|---|---|
 | Read the boot-time clock without a system call, from a cached offset | 2% | Leases depend on that clock, and a resume would have to be inferred from the wall clock. |
+| Keep the filter of request IDs at the generated ones. A caller's own ID can move it away, so 0.4 to 0.8 reads per write remain. | 1% | They are the cheapest reads. |
 | Set no timer for a cork | 1% | The first guess was 5%, from the number of calls. |
 | Let a quiet spare wait for the next tick | 3% at a low load, estimated | A late follower would then delay a commit by 20 ms instead of 3. |
