@@ -92,6 +92,8 @@ func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 		return c.readLiveHeapBytes("a1") - int(c.readMetric("a1", "tessaly_public_call_bytes")+c.readMetric("a1", anonymousBytesMetric))
 	}
 
+	// The nodes open their connections to each other during the first second.
+	c.waitUntilHealthy()
 	before := measureUnchargedBytes()
 	var writers sync.WaitGroup
 	for range connectionCount {

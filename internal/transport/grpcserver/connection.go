@@ -226,6 +226,7 @@ func (c *connection) choosePoller(ready *stream) {
 // readFrame returns what handleFrame does. An error other than poller.ErrNoInput must close the connection.
 func (c *connection) readFrame() (ready *stream, err error) {
 	if c.output.hasPassedLimit.CompareAndSwap(true, false) {
+		c.frames.releaseFrame()
 		c.prepareToBlock()
 	}
 	c.socket.BeginMessage()

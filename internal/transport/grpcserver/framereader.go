@@ -37,10 +37,7 @@ type frameReader struct {
 // readFrame returns a frame that is valid until the next call. After an error of the source it continues where it stopped.
 func (r *frameReader) readFrame() (http2.Frame, error) {
 	if r.byteCount < frameHeaderBytes {
-		if r.parser != nil && !r.awaitsContinuation {
-			frameParserPool.Put(r.parser)
-			r.parser = nil
-		}
+		r.releaseFrame()
 		if err := r.fill(r.header[:]); err != nil {
 			return nil, err
 		}
@@ -67,6 +64,14 @@ func (r *frameReader) readFrame() (http2.Frame, error) {
 		r.parser = nil
 	}
 	return frame, err
+}
+
+// releaseFrame ends the validity of the last frame.
+func (r *frameReader) releaseFrame() {
+	if r.parser != nil && r.byteCount < frameHeaderBytes && !r.awaitsContinuation {
+		frameParserPool.Put(r.parser)
+		r.parser = nil
+	}
 }
 
 // fill reads the part of buffer that follows byteCount.
