@@ -18,6 +18,12 @@ const (
 	checksPerTurn = 8
 	// A principal is always served 1/guaranteedShareDivisor of an equal share, however long the others make the queue.
 	guaranteedShareDivisor = 2
+	// A refusal costs about a tenth of an answer, so without a bound a large enough flood would leave no goodput. Each served
+	// check permits refusalsPerCheck, saved up to maxRefusalCredit. The rest of the excess then waits in its callers' flow
+	// control, where a Go client refuses it at no cost. Checks older than maxAge need no credit.
+	refusalsPerCheck = 5
+	maxRefusalCredit = 1 << 20
+	maxAge           = time.Second
 )
 
 // Message is a request, or a stream's message, that has left the queue.
@@ -42,6 +48,7 @@ type Shedder struct {
 	intervalTime time.Duration
 	// guaranteedCount follows from the previous interval.
 	guaranteedCount int
+	refusalCredit   int
 }
 
 // Admit reports whether to serve a message at the monotonic time now. getPrincipal is called only during an overload.
@@ -59,9 +66,12 @@ func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() 
 	}
 	principal := getPrincipal()
 	servedCount := s.servedCounts[principal] + message.CheckCount
-	if message.Age >= targetAge && message.TurnCheckCount > checksPerTurn && servedCount > s.guaranteedCount {
+	isLate := message.Age >= maxAge || message.Age >= targetAge && s.refusalCredit > 0
+	if isLate && message.TurnCheckCount > checksPerTurn && servedCount > s.guaranteedCount {
+		s.refusalCredit = max(s.refusalCredit-message.CheckCount, 0)
 		return false
 	}
+	s.refusalCredit = min(s.refusalCredit+refusalsPerCheck*message.CheckCount, maxRefusalCredit)
 	s.servedCounts[principal] = servedCount
 	return true
 }
@@ -78,7 +88,7 @@ func (s *Shedder) observeAge(now, age time.Duration) (isOverloaded bool) {
 	}
 	if isOverloaded != s.isOverloaded.Load() {
 		s.isOverloaded.Store(isOverloaded)
-		s.servedCounts, s.intervalTime = nil, now-interval
+		s.servedCounts, s.intervalTime, s.refusalCredit = nil, now-interval, maxRefusalCredit
 	}
 	return isOverloaded
 }

@@ -84,6 +84,23 @@ func TestFloodCausesNoRefusalOfSingleChecksOrOfAnotherPrincipalsShare(t *testing
 	}
 }
 
+func TestRefusalsAreBoundedUntilChecksApproachTheirTimeout(t *testing.T) {
+	var shedder Shedder
+	now := time.Hour
+	countServed := func(age time.Duration, messageCount int) (servedCount int) {
+		for range messageCount {
+			if now += time.Millisecond; shedder.Admit(now, Message{age, 1000, 1000}, func() string { return "" }) {
+				servedCount++
+			}
+		}
+		return servedCount
+	}
+	countServed(standingAge, 5000)
+	require.InDelta(t, 6000/(1+refusalsPerCheck), countServed(standingAge, 6000), 10)
+	countServed(maxAge, 1000)
+	require.Zero(t, countServed(maxAge, 1000))
+}
+
 func TestShortPauseCausesNoRefusal(t *testing.T) {
 	messages := offerMessages(nil, "", 100, 0.7, 0, 3*time.Second)
 	serveMessages(messages, time.Second, standingAge)
