@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
@@ -52,5 +53,18 @@ func TestCrashedGatewayServesWithoutLeasesDuringItsProbation(t *testing.T) {
 		c.waitForLeasePath(gateway, c.openGRPCChecks(gateway, issued.Token, true)[0])
 		require.GreaterOrEqual(t, time.Since(startTime), 3*time.Second<<crash, "crash_count=%d", crash+1)
 		c.waitForLeases()
+	}
+}
+
+func TestOnlyAValidResultNamesItsToken(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	issued := c.createAccountWithToken(ledgerAccount)
+	service := tessalyv1.NewCheckServiceClient(c.dialGateway("b1"))
+	for scope, expectedID := range map[string]string{"": issued.TokenID, "absent": ""} {
+		response, err := callUntilAnswered(c, func() (*tessalyv1.CheckResponse, error) {
+			return service.Check(c.ctx, &tessalyv1.CheckRequest{Token: issued.Token, Scope: scope})
+		})
+		require.NoError(t, err)
+		require.Equal(t, expectedID, response.GetTokenId(), "scope=%q", scope)
 	}
 }
