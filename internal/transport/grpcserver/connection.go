@@ -151,7 +151,8 @@ func (c *connection) performHandshake() error {
 	ctx := connlimit.NewContext(context.Background(), c.socket.ticket)
 	c.headers.initialize(peer.NewContext(ctx, &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
 	c.frames.source = secure
-	c.socket.owner = c
+	// The handshake may have read the first requests.
+	c.socket.owner, c.inputTime = c, poller.ReadClock()
 
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(secure, preface); err != nil {

@@ -1,12 +1,18 @@
 package grpcserver
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"pgregory.net/rapid"
 
 	"github.com/tessaly/registry/internal/transport/poller"
@@ -56,4 +62,38 @@ func TestAgeOfARequestStartsAfterItWasSent(t *testing.T) {
 		age := <-ages
 		return err == nil && age > 0 && age < poller.ReadClock()-startTime
 	}, testTimeout, pollInterval)
+}
+
+// readAheadCredentials reads the client's first frames during the handshake, as TLS does if they follow its last message closely.
+type readAheadCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c readAheadCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	input := bufio.NewReader(raw)
+	_, readErr := input.Peek(1)
+	_, info, err := c.TransportCredentials.ServerHandshake(raw)
+	return bufferedConnection{raw, input}, info, errors.Join(readErr, err)
+}
+
+func TestRequestThatWasReadWithTheHandshakeIsNoOlderThanItsConnection(t *testing.T) {
+	ages := make(chan time.Duration, 1)
+	server := startServer(t, func(ctx context.Context) error {
+		age, _, _ := CountMessage(ctx, 1)
+		ages <- age
+		return nil
+	}, func(options *Options) { options.Credentials = readAheadCredentials{insecure.NewCredentials()} })
+	input := bytes.NewBufferString(http2.ClientPreface)
+	client := &frameClient{Framer: http2.NewFramer(input, nil)}
+	require.NoError(t, client.WriteSettings())
+	client.sendCall(1, emptyMessage)
+
+	startTime := poller.ReadClock()
+	connection, err := net.Dial("tcp", server.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Write(input.Bytes())
+	require.NoError(t, err)
+	age := <-ages
+	require.Less(t, age, poller.ReadClock()-startTime)
 }
