@@ -17,6 +17,9 @@ import (
 // maxMutantSeedCount bounds the search. Any change of the code changes what a seed does, so a mutant has no fixed seed.
 const maxMutantSeedCount = 300
 
+// earlySeedCount seeds detect most mutants. The search for the others then uses every core, so that it does not run alone at the end.
+const earlySeedCount = 6
+
 // mutant removes one rule by replacing pieces of the production code.
 type mutant struct {
 	name string
@@ -274,19 +277,24 @@ var mutants = []mutant{
 func TestSimulationDetectsRemovedRules(t *testing.T) {
 	// This fills the build cache. Each mutant would otherwise compile the patched runtime, and so every package, by itself.
 	buildSimulator(t)
-	// One of the first seeds detects most mutants, so the cores are divided among the mutants.
+	// For the early seeds, the cores are divided among the mutants.
 	workerCount := max(runtime.GOMAXPROCS(0)/len(mutants), 1)
 	for _, removed := range mutants {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
 			var detections []uint64
 			seedCount := 0
-			buildSimulator(t, removed.patches...).runSeeds(t.Context(), workerCount, 0, maxMutantSeedCount, removed.faults, func(result outcome) bool {
+			recordOutcome := func(result outcome) bool {
 				if seedCount++; strings.Contains(result.output, "violation of "+removed.checker+":") {
 					detections = append(detections, result.seed)
 				}
 				return len(detections) == 0
-			})
+			}
+			program := buildSimulator(t, removed.patches...)
+			program.runSeeds(t.Context(), workerCount, 0, earlySeedCount, removed.faults, recordOutcome)
+			if len(detections) == 0 {
+				program.runSeeds(t.Context(), runtime.GOMAXPROCS(0), earlySeedCount, maxMutantSeedCount-earlySeedCount, removed.faults, recordOutcome)
+			}
 			require.NotEmpty(t, detections, "the simulation passed without the rule")
 			t.Logf("detected by seeds %v of %d", detections, seedCount)
 		})
