@@ -67,8 +67,8 @@ type connection struct {
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
 	inlineRunCount      uint64
-	// inputTime is for the last input from the socket.
-	inputTime time.Duration
+	// wait is that of the last input from the socket.
+	wait inputWait
 
 	// mutex guards the remaining fields, and the streams' state.
 	mutex sync.Mutex
@@ -109,7 +109,7 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 	}
 	s.owner.prepareToBlock()
 	if size, err = s.Connection.Read(buffer); size > 0 {
-		s.owner.inputTime = s.GetInputTime()
+		s.owner.wait = measureInputWait(s.Connection)
 	}
 	s.owner.silentPeriods.Store(0)
 	return size, err
@@ -151,8 +151,7 @@ func (c *connection) performHandshake() error {
 	ctx := connlimit.NewContext(context.Background(), c.socket.ticket)
 	c.headers.initialize(peer.NewContext(ctx, &peer.Peer{Addr: c.socket.RemoteAddr(), LocalAddr: c.socket.LocalAddr(), AuthInfo: authInfo}))
 	c.frames.source = secure
-	// The handshake may have read the first requests.
-	c.socket.owner, c.inputTime = c, poller.ReadClock()
+	c.socket.owner = c
 
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(secure, preface); err != nil {

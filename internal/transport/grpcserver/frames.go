@@ -152,9 +152,8 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 		return nil, nil
 	}
 	call.receiveWindow -= int(frame.Length)
-	hasOlderMessage := call.hasMessage()
 	call.received.add(frame.Data())
-	call.times.addData(c.inputTime, len(call.received.unread), hasOlderMessage)
+	call.wait = c.wait
 	call.enforceUnreadLimit()
 	call.updateInputCharge()
 	call.isRequestEnded = frame.StreamEnded()

@@ -7,31 +7,16 @@ import (
 	"github.com/tessaly/registry/internal/transport/poller"
 )
 
-// messageTimes bounds how long the messages in a receive buffer have waited, with constant memory. The times are those of
-// poller.Connection.GetInputTime.
-type messageTimes struct {
-	// lastTaken is for the message that the handler has received last.
-	lastTaken time.Duration
-	// oldest is for each message that ends within the first oldestBytes, and next for the others, or zero.
-	oldest, next time.Duration
-	oldestBytes  int
+// inputWait is how long input waited for the server before it was read. It omits the time in a call's receive buffer, where
+// messages wait only for their handler, which in turn waits for a client that reads slowly or for another node.
+type inputWait struct {
+	// inputTime is the result of poller.Connection.GetInputTime.
+	inputTime, duration time.Duration
 }
 
-// addData follows each DATA frame. hasOlderMessage is true if a message that was complete before the frame may be unread.
-func (m *messageTimes) addData(inputTime time.Duration, unreadBytes int, hasOlderMessage bool) {
-	if !hasOlderMessage {
-		m.oldest, m.next, m.oldestBytes = inputTime, 0, unreadBytes
-	} else if m.next == 0 {
-		m.next = inputTime
-	}
-}
-
-// takeMessage follows the removal of a message of size bytes, which has left unreadBytes.
-func (m *messageTimes) takeMessage(size, unreadBytes int) {
-	if m.oldestBytes -= size; m.oldestBytes < 0 {
-		m.oldest, m.next, m.oldestBytes = m.next, 0, unreadBytes
-	}
-	m.lastTaken = m.oldest
+func measureInputWait(source *poller.Connection) inputWait {
+	inputTime := source.GetInputTime()
+	return inputWait{inputTime, poller.ReadClock() - inputTime}
 }
 
 // turnCounter counts what a connection's messages with the same input time contain.
@@ -40,8 +25,8 @@ type turnCounter struct {
 	itemCount int
 }
 
-// CountMessage describes the message that the call of ctx has received last, and that has itemCount items. age bounds its wait in
-// the poller's queue, the socket and the receive buffer. turnItemCount adds the items of the earlier messages that the
+// CountMessage describes the message that the call of ctx has received last, and that has itemCount items. age bounds how long the
+// call's latest input has waited in the poller's queue and the socket. turnItemCount adds the items of the earlier messages that the
 // connection read in the same turn. isCall is false if ctx is not that of a Server's handler.
 func CountMessage(ctx context.Context, itemCount int) (age time.Duration, turnItemCount int, isCall bool) {
 	call, isCall := ctx.Value(streamKey{}).(*stream)
@@ -51,9 +36,9 @@ func CountMessage(ctx context.Context, itemCount int) (age time.Duration, turnIt
 	c := call.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.turn.inputTime != call.times.lastTaken {
-		c.turn = turnCounter{inputTime: call.times.lastTaken}
+	if c.turn.inputTime != call.wait.inputTime {
+		c.turn = turnCounter{inputTime: call.wait.inputTime}
 	}
 	c.turn.itemCount += itemCount
-	return poller.ReadClock() - c.turn.inputTime, c.turn.itemCount, true
+	return call.wait.duration, c.turn.itemCount, true
 }

@@ -13,38 +13,9 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"pgregory.net/rapid"
 
 	"github.com/tessaly/registry/internal/transport/poller"
 )
-
-func TestMessageTimeIsNeverLaterThanItsArrivalAndIsExactWithoutABacklog(t *testing.T) {
-	const messageBytes = 10
-	rapid.Check(t, func(t *rapid.T) {
-		var times messageTimes
-		var arrivalTimes []time.Duration
-		unreadBytes, emptyTime := 0, time.Duration(0)
-		for now := time.Duration(1); now < 100; now++ {
-			if len(arrivalTimes) == 0 || rapid.Bool().Draw(t, "adds") {
-				hasOlderMessage := len(arrivalTimes) > 0
-				if !hasOlderMessage {
-					emptyTime = now
-				}
-				unreadBytes += rapid.IntRange(1, 2*messageBytes).Draw(t, "frame_bytes")
-				times.addData(now, unreadBytes, hasOlderMessage)
-				for len(arrivalTimes) < unreadBytes/messageBytes {
-					arrivalTimes = append(arrivalTimes, now)
-				}
-				continue
-			}
-			unreadBytes -= messageBytes
-			times.takeMessage(messageBytes, unreadBytes)
-			require.LessOrEqual(t, times.lastTaken, arrivalTimes[0])
-			require.GreaterOrEqual(t, times.lastTaken, emptyTime)
-			arrivalTimes = arrivalTimes[1:]
-		}
-	})
-}
 
 func TestAgeOfARequestStartsAfterItWasSent(t *testing.T) {
 	ages := make(chan time.Duration, 1)
@@ -96,4 +67,18 @@ func TestRequestThatWasReadWithTheHandshakeIsNoOlderThanItsConnection(t *testing
 	require.NoError(t, err)
 	age := <-ages
 	require.Less(t, age, poller.ReadClock()-startTime)
+}
+
+// A handler that waits for a slow client must not make the server seem overloaded.
+func TestAgeDoesNotGrowAfterTheInputIsRead(t *testing.T) {
+	client, _ := startServer(t, func(ctx context.Context) error {
+		firstAge, _, _ := CountMessage(ctx, 1)
+		ReleaseReader(ctx)
+		time.Sleep(time.Millisecond)
+		if secondAge, _, _ := CountMessage(ctx, 1); secondAge != firstAge {
+			return errors.New("the age has changed")
+		}
+		return nil
+	}).dial(t)
+	require.NoError(t, callEcho(t.Context(), client, nil))
 }

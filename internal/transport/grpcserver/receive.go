@@ -88,7 +88,6 @@ func (s *stream) takeMessage() (receiveBuffer, error) {
 			return receiveBuffer{}, err
 		case available >= size:
 			taken := s.received.take(size)
-			s.times.takeMessage(size, len(s.received.unread))
 			s.extendWindow(0)
 			s.updateInputCharge()
 			return taken, nil
@@ -123,12 +122,6 @@ func (s *stream) updateInputCharge() {
 	} else {
 		s.sendStatus(http.StatusOK, encodeStatus(err))
 	}
-}
-
-// hasMessage reports whether a complete message is unread.
-func (s *stream) hasMessage() bool {
-	size, err := s.getNextMessageSize()
-	return err == nil && len(s.received.unread) >= size
 }
 
 // getNextMessageSize includes the prefix, and returns only the prefix's size until that has arrived.

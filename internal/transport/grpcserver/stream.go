@@ -41,7 +41,7 @@ type stream struct {
 	// The connection's mutex guards the remaining fields.
 	received      receiveBuffer
 	receiveWindow int
-	times         messageTimes
+	wait          inputWait
 	// chargedInputBytes is the part of charge that is for received.
 	chargedInputBytes int
 	// maxUnreadBytes is zero unless LimitUnreadBytes has set it.
