@@ -49,3 +49,14 @@ The other wrong guess: an emptied partition was skipped and never shrunk, so 550
 
 ## Result
 
+`tessaly bench churn --ttl 1m --sweep-delay 3m --no-vault`, with six nodes and the generator on three cores of a busy machine. No request failed, and no answer was wrong. Without eviction a gateway
+would hold 245 s of issuance here, and 61 minutes with the default delay.
+
+| Issuances/s; length | Tokens in a gateway | Its index; its process | A store's state |
+|---|---|---|---|
+| 2,000; 10 min | 213,000 to 259,000 from minute 2 on | 17 MiB; not measured apart from a store | 43 MiB at minute 4, 58 at minute 10 |
+| 10,000; 22 min | 1.01 to 1.25 million from minute 2 on | 49 to 52 MiB; 400 to 442 MiB | 420 to 508 MiB from minute 11 on, but 600 and 768 for two minutes in which other work took the cores |
+| 20,000; 10 min | 2.0 to 2.5 million in minutes 2 to 4 | 91 to 101 MiB | Did not level off |
+
+At 20,000 the cores saturated once the sweep began. Issuance fell to 10,000 to 15,000 per second, and the state grew to 1.7 GB, presumably because compactions starved. The slow growth at 2,000
+fits the rows of request IDs, which go in buckets of 20 minutes. No run was long enough to show that end.
