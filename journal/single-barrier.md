@@ -76,6 +76,39 @@ One gateway without writes, on four cores of a busy machine, single runs of 60,0
 
 **A wrong guess:** the barrier alone was expected to lower the CPU at any rate. With 15,000 checks/s on 1,000 connections it raised it from 82 to 93 µs, because rounds were 200 µs apart instead of 500 and served three checks each.
 
+Rounds were 100 µs apart in the runs with both zones or 100 µs per message. The fleet took 61 to 63 µs per check with both zones, and 58 to 59 with zones in turn and rounds 200 µs apart, which became the minimum.
+
+## Where the time goes
+
+**The barrier halved the CPU, but the standard load's latency did not fall**, although it does without writes. A temporary build timed each stage on the quiet machine. Cells are p50, p90 and p99 in µs, at one gateway in the quietest of three runs,
+whose checks had a p50 of 3.52 ms and a p99 of 6.56. The other two had 4.0 and 9.0.
+
+| Stage | With 6,000 writes/s | Without writes | Limit |
+|---|---|---|---|
+| The client holds a batch's first check | 354, 440, 569 | 307, 362, 443 | 0 |
+| Waiting for a round to start | 3, 209, 451 | 1, 192, 291 | 0 |
+| The round | 2,376, 2,668, 3,117 | 2,249, 2,376, 2,607 | About 2,120 |
+| Of that, a store's answer | 14, 60, 249 | 1, 2, 22 | |
+| From the round's end to the response | 141, 342, 778 | 57, 128, 348 | About 40 |
+| The client's send until its answer | 3,205, 4,124, 5,978 | 2,633, 3,036, 5,083 | About 2,300 |
+
+The gateway's stages add up to 2.5 ms at the median. Another 0.7 ms, and about 2 ms at p99, pass before the gateway reads a batch or after it has written the response. That is twice as long as without writes at the median, and was not divided between the
+gateway's wake-up and the generator. Neither the vault nor the documents cause it: p50 and p99 were 3.50 and 6.97 ms without the first, and 3.65 and 6.78 without the second, one run each. Half a percent of the checks meet a pending change, and take 3.6 ms in the gateway at the median.
+
+What is left to try in this path:
+
+- In about 5% of its answers a store waited for a replica's mutex, for 110 µs at the median, and the event loop with it. A log end that is published without the lock would avoid that.
+- A store decodes and hashes each uncommitted entry for probes, and again when it commits.
+- Cache misses on scope names, of which each shard has its own copy, are about 13% of the CPU at the peak rate. That was 1.4 million checks/s on six cores, at 3.8 µs, in one run in which 7,238 checks failed.
+
+| Three runs each, with that build | CPU per check, µs | Servers' cores | p99, ms |
+|---|---|---|---|
+| 12 shards | 13.4, 14.3, 12.8 | 9.5, 9.4, 8.6 | 9.1, 9.0, 6.6 |
+| 96 shards | 16.8, 16.1, 16.6 | 10.5, 10.5, 10.3 | 14.3, 7.8, 8.6 |
+
+Without writes a store's answer takes 1 to 2 µs at either size. With them it takes 30 µs instead of 14, since more shards change between two rounds. An idle cluster of 96 shards used 0.44 to 0.54 cores instead of 0.32, and its profile showed Raft's ticks and per-shard timers, not probes.
+With a zone killed, one run had a p50 of 3.62 ms and a p99 of 7.49, and no failure.
+
 ## Gateways times stores
 
 Separate processes on four cores, with 10,000 checks/s per loaded gateway, one run each. Every gateway is a process without a store. These runs preceded the rotation of zones at six stores or more.
