@@ -152,7 +152,8 @@ func (s historyState) computeSustainableBytes(duration time.Duration) int64 {
 
 // isRefused is false for an operator, a restore and the shard itself, whose ordinary writes continue.
 func (u *historyUsage) isRefused(principal string) bool {
-	return u.isFillingVault && (strings.HasPrefix(principal, "token:") || strings.HasPrefix(principal, "client:"))
+	kind, _, _ := strings.Cut(principal, ":")
+	return u.isFillingVault && (kind == "token" || kind == "client" || kind == "federation")
 }
 
 // isRefusedExcessAbove reports whether the refused principals have taken factor times the remaining space. It requires q.mutex.

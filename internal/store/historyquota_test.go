@@ -227,3 +227,10 @@ func TestEntryWithoutAPrincipalDoesNotJoinTheQuotasOfTokens(t *testing.T) {
 	require.True(t, quota.getShortage(quota.selectChargedPrincipal("token:flood", 1)).IsFillingBacklog)
 	require.Zero(t, quota.getShortage(quota.selectChargedPrincipal("token:other", 2)))
 }
+
+func TestRefusalOfAFederationRuleIsSaved(t *testing.T) {
+	quota := historyQuota{principals: map[string]*historyUsage{
+		"federation:ledger:subject": {isFillingVault: true, excessBytes: 1}, "operator:alice": {isFillingVault: true, excessBytes: 2},
+	}}
+	require.Equal(t, map[string]int64{"federation:ledger:subject": 1}, quota.collectRefusals().ExcessBytes)
+}
