@@ -152,6 +152,23 @@ func (c *testCluster) createFederationRule(name string, issuer *loopbackIssuer) 
 		"--account", ledgerAccount, "--claim", "/pod/stage=prod", "--scope", "read", "--max-ttl", "15m", "--ca-file", caFile)
 }
 
+func TestIssuerWithdrawsItsOnlyKey(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	issuer, caller := startLoopbackIssuer(t), c.openWorkloadCaller("c1")
+	c.createAccountWithToken(ledgerAccount, "read")
+	c.createFederationRule("ledger", issuer)
+	grant := encodeAssertionGrant(issuer.signAssertion(nil))
+	caller.obtainToken(grant)
+
+	// A JWT with an unknown key starts a fetch, which finds no signature key.
+	issuer.replaceKey("encryption")
+	unknown, encryptionKey := encodeAssertionGrant(issuer.signAssertion(nil)), *issuer.key.Load()
+	encryptionKey.Use = "enc"
+	issuer.key.Store(&encryptionKey)
+	caller.requireTokenError("invalid_grant", unknown)
+	caller.requireTokenError("invalid_grant", grant)
+}
+
 func TestFederation(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	issuer, caller := startLoopbackIssuer(t), c.openWorkloadCaller("c1")

@@ -29,7 +29,12 @@ type Source struct {
 // Validate checks the source without contacting it.
 func (s Source) Validate() error {
 	if s.JWKS != "" {
-		_, err := parseKeySet([]byte(s.JWKS))
+		keys, hasSecret, err := parseKeySet([]byte(s.JWKS))
+		if hasSecret {
+			return errors.New("jwks: a key is private or symmetric, expected only public keys")
+		} else if err == nil && len(keys) == 0 {
+			return fmt.Errorf(`jwks: "keys" has no signature key of type EC, Ed25519, or RSA with at least %d bits`, minRSABits)
+		}
 		return err
 	}
 	_, err := s.buildRoots()
@@ -53,34 +58,44 @@ func (s Source) buildRoots() (roots *x509.CertPool, err error) {
 	return roots, err
 }
 
-// parseKeySet returns the signature keys. It skips those of unknown types, as RFC 7517 section 5 advises.
-func parseKeySet(encoded []byte) (keys []jose.JSONWebKey, err error) {
+// parseKeySet returns the public signature keys, which may be none. It skips those of unknown types, as RFC 7517 section 5 advises.
+func parseKeySet(encoded []byte) (keys []jose.JSONWebKey, hasSecret bool, err error) {
 	var set struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal(encoded, &set); err != nil {
-		return nil, fmt.Errorf("jwks: %w", err)
+		return nil, false, fmt.Errorf("jwks: %w", err)
+	} else if set.Keys == nil {
+		return nil, false, errors.New(`jwks: "keys" is missing, expected an array`)
 	}
-	for index, encodedKey := range set.Keys {
+	for _, encodedKey := range set.Keys {
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(encodedKey) != nil {
 			continue
 		}
 		if !key.IsPublic() {
-			return nil, fmt.Errorf("jwks: keys[%d] is private or symmetric, expected only public keys", index)
+			// A published private key can forge the signatures of its public key, so none counts.
+			return nil, true, nil
 		}
 		if rsaKey, isRSA := key.Key.(*rsa.PublicKey); key.Use != "enc" && (!isRSA || rsaKey.N.BitLen() >= minRSABits) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf(`jwks: "keys" has no signature key of type EC, Ed25519, or RSA with at least %d bits`, minRSABits)
-	}
-	return keys, nil
+	return keys, false, nil
 }
 
-// fetchKeys follows OpenID Connect Discovery, without redirects.
+// fetchKeys succeeds for a key set without a usable key, because that withdraws the earlier ones.
 func (s Source) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
+	encoded, err := s.fetchKeySet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys, _, err := parseKeySet(encoded)
+	return keys, err
+}
+
+// fetchKeySet follows OpenID Connect Discovery, without redirects.
+func (s Source) fetchKeySet(ctx context.Context) ([]byte, error) {
 	if s.JWKS != "" {
-		return parseKeySet([]byte(s.JWKS))
+		return []byte(s.JWKS), nil
 	}
 	roots, err := s.buildRoots()
 	if err != nil {
@@ -103,10 +118,7 @@ func (s Source) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
 	if metadata.Issuer != s.Issuer {
 		return nil, fmt.Errorf("discovery document: issuer=%.200q, expected %q", metadata.Issuer, s.Issuer)
 	}
-	if encoded, err = fetchDocument(ctx, transport, metadata.JWKSURI); err != nil {
-		return nil, err
-	}
-	return parseKeySet(encoded)
+	return fetchDocument(ctx, transport, metadata.JWKSURI)
 }
 
 func fetchDocument(ctx context.Context, transport http.RoundTripper, address string) ([]byte, error) {
