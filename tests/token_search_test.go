@@ -70,6 +70,16 @@ func TestTokensAreFoundByEffectiveScopeAndExpiry(t *testing.T) {
 	require.Contains(t, result.body, `"token_id"`)
 }
 
+func TestSecretThatOnlyAuthenticatesAnExchangeIsUsed(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	subject, secret := c.createAccountWithToken(ledgerAccount), c.commitWrite(client.IssueToken{Account: ledgerAccount, ClientSecret: true})
+	c.openWorkloadCaller("c1").obtainToken(encodeExchangeGrant(subject.Token, "access_token") + "&client_id=" + ledgerAccount + "&client_secret=" + secret.Token)
+	c.waitUntil(func() error {
+		lastUse := c.newRunner().listTokens(ledgerAccount)[secret.TokenID].LastUse
+		return expectTrue(lastUse == "used", "last_use=%q", lastUse)
+	})
+}
+
 func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
 	checked, runner := c.createAccountWithToken(ledgerAccount), c.newRunner()

@@ -85,13 +85,10 @@ func (s workloadState) Write(ctx context.Context, principal *nodepb.Principal, o
 	if err != nil {
 		return nil, err
 	}
-	result, err := begun.WriteOne(ctx, operation)
-	// No check accepts a client secret or a federation rule, so this is its only use.
-	if parentID, parseErr := token.ParseID(operation.GetIssueToken().GetParentTokenId()); err == nil && parseErr == nil {
-		s.gateway.uses.Record(&parentID)
-	}
-	return result, err
+	return begun.WriteOne(ctx, operation)
 }
+
+func (s workloadState) RecordUse(id token.ID) { s.gateway.uses.Record(&id) }
 
 func (s workloadState) ReadTime() time.Time {
 	return time.Unix(0, s.gateway.options.MajorityTime.ReadForWrites().Earliest)

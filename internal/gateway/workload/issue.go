@@ -112,6 +112,7 @@ func (s *Service) findValidRecord(parent credential, account string) (*index.Rec
 		account != "" && account != string(record.AccountName) {
 		return nil, parent.refusal
 	}
+	s.state.RecordUse(parent.id)
 	return record, nil
 }
 

@@ -39,6 +39,8 @@ type State interface {
 	// Synchronize returns once the shard's index has every write that was acknowledged before the call.
 	Synchronize(ctx context.Context, shard int) error
 	Write(ctx context.Context, principal *nodepb.Principal, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error)
+	// RecordUse notes that a caller has presented a valid credential.
+	RecordUse(id token.ID)
 	// ReadTime returns the time by which writes judge expiry.
 	ReadTime() time.Time
 }
