@@ -61,7 +61,7 @@ their checks, and a third, whose runners yielded already on half of the processo
 
 ## Wrong guesses
 
-- **That the profile would become the kernel's socket work.** It is a third of the fleet's. Tasks (the two look-ups and the response) are 16%, taking turns and waiting 10%, and TLS and HTTP/2 most of the rest, with no function above 2%. The target of 30 µs is missed by half.
+- **That the profile would become the kernel's socket work.** It is a third of the fleet's. Tasks (the two look-ups and the response) are 16%, taking turns and waiting 10%, and TLS and HTTP/2 most of the rest, with no function above 2%. A check costs twice the target of 30 µs.
 - **That a blocking `epoll_wait` is simply cheaper.** At first it saved nothing, because the runtime's monitor thread had 7% of the samples. That thread takes the processor of a goroutine that was not rescheduled for 10 ms, and then polls every 20 µs.
   A `Gosched` every 5 ms removed it from the profile.
 - **That a timer of 1 ms is free.** The check for stalled runners ticked in every busy process. A kernel timer that each millisecond of progress postpones cost 1 µs less per batched check in two alternating pairs.
