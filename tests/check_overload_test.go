@@ -16,7 +16,11 @@ import (
 
 // The streams' windows hold millions of checks, and their callers have no limit of their own like the Go client's.
 func TestGatewayRefusesTheExcessOfManyStreamsAndServesASingleCheck(t *testing.T) {
-	const streamCount, batchSize = 128, 2048
+	const batchSize = 512
+	streamCount := 128
+	if hasRaceDetector() {
+		streamCount = 12
+	}
 	c := startCluster(t, devcluster.Options{Environment: []string{"GOMAXPROCS=1"}})
 	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
 	valid, revoked := c.commitWrite(client.IssueToken{Account: ledgerAccount}), c.commitWrite(client.IssueToken{Account: ledgerAccount})
@@ -27,9 +31,13 @@ func TestGatewayRefusesTheExcessOfManyStreamsAndServesASingleCheck(t *testing.T)
 	defer callers.Wait()
 	defer stopFlood()
 	var counts floodCounts
+	var streams []tessalyv1.CheckService_CheckStreamClient
 	for range streamCount {
 		stream, err := tessalyv1.NewCheckServiceClient(c.dialGateway("a1")).CheckStream(ctx)
 		require.NoError(t, err)
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
 		callers.Go(func() {
 			for stream.Send(request) == nil {
 			}

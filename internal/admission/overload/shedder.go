@@ -41,7 +41,8 @@ type Shedder struct {
 	isOverloaded atomic.Bool
 
 	mutex sync.Mutex
-	// Checks above the present limit on their age have been seen from firstLateTime to lastLateTime, at most an interval apart.
+	// Checks above the present limit on their age have been seen from firstLateTime to lastLateTime, less than recoveryTime
+	// apart. Large messages are read in bursts, between which the gateway serves them.
 	firstLateTime, lastLateTime time.Duration
 	// servedCounts has each principal's checks since intervalTime.
 	servedCounts map[string]int
@@ -80,7 +81,7 @@ func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() 
 func (s *Shedder) observeAge(now, age time.Duration) (isOverloaded bool) {
 	isOverloaded = s.isOverloaded.Load() && now-s.lastLateTime < recoveryTime
 	if age >= standingAge || isOverloaded && age >= targetAge {
-		if now-s.lastLateTime > interval {
+		if now-s.lastLateTime >= recoveryTime {
 			s.firstLateTime = now
 		}
 		s.lastLateTime = max(s.lastLateTime, now)

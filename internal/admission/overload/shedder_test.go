@@ -101,6 +101,16 @@ func TestRefusalsAreBoundedUntilChecksApproachTheirTimeout(t *testing.T) {
 	require.Zero(t, countServed(maxAge, 1000))
 }
 
+func TestOverloadBeginsAlthoughMessagesAreReadInBursts(t *testing.T) {
+	var shedder Shedder
+	admit := func(now time.Duration) bool {
+		return shedder.Admit(time.Hour+now, Message{standingAge, 1000, 1000}, func() string { return "" })
+	}
+	require.True(t, admit(0))
+	require.True(t, admit(recoveryTime))
+	require.False(t, admit(recoveryTime+3*interval))
+}
+
 func TestShortPauseCausesNoRefusal(t *testing.T) {
 	messages := offerMessages(nil, "", 100, 0.7, 0, 3*time.Second)
 	serveMessages(messages, time.Second, standingAge)
