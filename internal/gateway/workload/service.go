@@ -5,8 +5,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"strconv"
 	"time"
@@ -23,7 +25,7 @@ import (
 	"github.com/tessaly/registry/internal/topology"
 )
 
-// refusalDelay is the interval at which refused requests are answered, so a caller in a loop sends ten a second.
+// refusalDelay is the interval at which refusals are confirmed, so a caller in a loop sends at most ten requests a second.
 const refusalDelay = 100 * time.Millisecond
 
 // AllShards is an argument of State.Synchronize.
@@ -69,10 +71,13 @@ func (s *Service) confirmRefusal(ctx context.Context, shard int, decide func() e
 	}
 	err := s.synchronizeAfterDelay(ctx, shard)
 	// A rule may be on a shard that is available.
-	if refusal := decide(); refusal == nil || err == nil {
-		return refusal
+	refusal := decide()
+	if refusal == nil {
+		return nil
 	}
-	return err
+	// The barrier resumes all of a flood's calls at once. Answering them in one burst would delay the checks.
+	time.Sleep(rand.N(refusalDelay)) //nolint:gosec // Jitter needs no secrecy.
+	return cmp.Or(err, refusal)
 }
 
 // synchronizeAfterDelay gives the calls of one refusalDelay one barrier, which starts after the last of them.
