@@ -99,7 +99,7 @@ func findIssues(account *partition) map[string]*history.Event {
 func checkAdminRevocation(x *index, result *Result) {
 	for _, use := range filterEvents(x.byKind[history.UseAdminToken], isDecided) {
 		switch revocation := x.findAdminRevocation(use); {
-		case x.hasLostWrites(use):
+		case x.hasLostWrites(use) && (revocation == nil || revocation.End >= use.Start || !x.mustSurvive(revocation, use.Start)):
 		case revocation == nil || use.End < revocation.Start:
 			result.expect(use.Outcome == history.OK, "an admin token was refused before its revocation", use)
 		case revocation.Outcome == history.OK && revocation.End < use.Start:
