@@ -106,10 +106,6 @@ var mutants = []mutant{
 		replace("raft/multiraft/disk_evidence.go", "(q.seal == nil ||", "(true ||"),
 	},
 	{
-		"a sealed disk continues another copy's incarnation", "sealed-backup", checker.Linearizability,
-		replace("raft/multiraft/mark.go", "advanceUnusedIncarnation(stored)", "stored"),
-	},
-	{
 		"any incarnation resumes a bootstrap", "missed-bootstrap", checker.Linearizability,
 		replace("raft/multiraft/disk_verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
 	},

@@ -12,8 +12,12 @@ import (
 	"github.com/tessaly/registry/internal/devtools/simulation/sandbox"
 )
 
-// unitMutants remove the voter rules for which the simulation has no sequence. Each names the test of multiraft that must fail.
+// unitMutants remove the voter rules that the simulation exposes rarely or never. Each names the test of multiraft that must fail.
 var unitMutants = []struct{ name, test, file, original, replacement string }{
+	{
+		"a sealed disk continues another copy's incarnation", "TestSealedDiskDoesNotContinueTheIncarnationOfAnotherCopy",
+		"mark.go", "advanceUnusedIncarnation(stored)", "stored",
+	},
 	{
 		"a process resumes on one reply", "TestResumptionHearsFromEveryMajorityOfTheOtherVoters",
 		"disk_quorum.go", "< (len(voters)-1)/2", "< 1",
