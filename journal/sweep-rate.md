@@ -26,3 +26,15 @@ steady stream of them would have let the writes behind them pass the debt.
 
 One account, 12,000 five-second tokens per second for 60 s, with the sweep 5 s behind the expiry and before gateways evicted by themselves: 186,000 tokens remained,
 which is 15.5 s of issuance. `TestSweepOutrunsAnyIssuanceRate` is a model of the leader's loop under saturating writers.
+
+On a quiet 32-core machine, three alternating runs of `tessaly bench churn --accounts 1 --rate 20000 --ttl 2s --sweep-delay 8s --duration 42s --sample-interval 7s --no-vault`. The ranges cover the
+samples from 21 s on, when the sweep ran. Each has only about 700 checks and 350 revocations. The second column includes every other change since a3fccfdb.
+
+| | a3fccfdb | Now |
+|---|---|---|
+| Tokens in a gateway | 393,000, growing to 679,000 | 285,000 to 333,000, level |
+| A store's state, MiB | 29 to 55 | 25 to 54 |
+| Check p99, ms | 4.1 to 4.8 | 4.3 to 5.4 |
+| Revocation p99, ms | 9.3 to 10.7 | 9.2 to 11.3 |
+
+So three times the sweeping costs up to about half a millisecond at p99. With six nodes on three busy cores, the start of the sweep doubled or tripled both.
