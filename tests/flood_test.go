@@ -119,9 +119,17 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 			defer stopFlood()
 			flooded := start(f)
 			c.waitUntil(func() error {
-				if flooded[0].answered.Load() == 0 || slices.ContainsFunc(flooded, func(counts *floodCounts) bool { return counts.refused.Load() < minRefusalCount }) {
-					return fmt.Errorf("refused_check_count=%d refused_write_count=%d, expected answers and %d refusals",
-						f.checks.refused.Load(), f.writes.refused.Load(), minRefusalCount)
+				// A gateway that refuses the excess fast enough leaves the client none to refuse. Its refusals arrive as unavailable.
+				shedCount := int64(c.readMetric("a1", `tessaly_gateway_refused_requests_total{class="checks"}`))
+				isBelowMinimum := func(counts *floodCounts) bool {
+					if counts == &f.checks {
+						return counts.refused.Load()+shedCount < minRefusalCount
+					}
+					return counts.refused.Load() < minRefusalCount
+				}
+				if flooded[0].answered.Load() == 0 || slices.ContainsFunc(flooded, isBelowMinimum) {
+					return fmt.Errorf("refused_check_count=%d shed_check_count=%d refused_write_count=%d, expected answers and %d refusals",
+						f.checks.refused.Load(), shedCount, f.writes.refused.Load(), minRefusalCount)
 				}
 				return nil
 			})
