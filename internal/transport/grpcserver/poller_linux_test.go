@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -151,10 +152,16 @@ func TestPostedTasksRunWhileConnectionsMoveAndClose(t *testing.T) {
 	server.waitForConnectionCount(t, 0)
 }
 
-func countFileDescriptors(t *testing.T) int {
+// countFileDescriptors omits pipes, because each of the poller's few runners opens one when it first yields.
+func countFileDescriptors(t *testing.T) (count int) {
 	entries, err := os.ReadDir("/proc/self/fd")
 	require.NoError(t, err)
-	return len(entries)
+	for _, entry := range entries {
+		if target, err := os.Readlink("/proc/self/fd/" + entry.Name()); err == nil && !strings.HasPrefix(target, "pipe:") {
+			count++
+		}
+	}
+	return count
 }
 
 // The limiter closes connections while they are detached, attached or between both, and new ones reuse their file descriptors.
