@@ -185,7 +185,7 @@ var mutants = []mutant{
 	},
 	{
 		"rule 17, a leader reports less than it has released", "stall,delay", checker.Revocation,
-		replace("store/follow/publisher.go", "Store(p.leader.GetReleasedFloor())", "Store(1)"),
+		replace("store/follow/publisher.go", "floor := p.leader.GetReleasedFloor()", "floor := uint64(1)"),
 	},
 	{
 		"a leader ignores its fences", "delay,stall", checker.AdminRevocation,
