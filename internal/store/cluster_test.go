@@ -295,14 +295,20 @@ func (n *testNode) getStatus() ShardStatus {
 
 func (n *testNode) getRaft() *multiraft.Replica { return n.store.Host().Replica(GetGroup(0)) }
 
-// waitForLeader returns the running and connected node that leads the shard.
+// waitForLeader returns the running and connected node that leads the shard in the latest term.
+// After a transfer, the previous leader can still run while its successor applies the log.
 func (c *testCluster) waitForLeader(shard uint32) (found *testNode) {
 	waitUntil(c.t, "a store leads", func() bool {
+		var latestTerm uint64
 		for _, node := range c.nodes {
-			if node.store != nil && !node.isIsolated {
-				if _, err := node.store.findLeader(shard); err == nil {
-					found = node
-				}
+			if node.store == nil || node.isIsolated {
+				continue
+			}
+			if replica := node.store.Host().Replica(GetGroup(shard)); replica != nil && replica.Status().Term > latestTerm {
+				found, latestTerm = nil, replica.Status().Term
+			}
+			if running, err := node.store.findLeader(shard); err == nil && running.term == latestTerm {
+				found = node
 			}
 		}
 		if pinned := c.pinnedLeader.Load(); pinned != nil && !pinned.getRaft().Status().IsLeader {

@@ -115,6 +115,7 @@ func (s *testServer) waitForConnectionCount(t testing.TB, expected int) {
 
 type testClient struct {
 	net.Conn
+	socket *net.TCPConn
 	reader *bufio.Reader
 }
 
@@ -122,12 +123,13 @@ type testClient struct {
 func (s *testServer) dial(t testing.TB) *testClient {
 	socket, err := net.Dial("tcp", s.address)
 	require.NoError(t, err)
+	c := &testClient{Conn: socket, socket: socket.(*net.TCPConn)}
 	if s.clientTLS != nil {
-		socket = tls.Client(socket, &tls.Config{RootCAs: s.clientTLS.RootCAs, ServerName: "example.com"})
+		c.Conn = tls.Client(socket, &tls.Config{RootCAs: s.clientTLS.RootCAs, ServerName: "example.com"})
 	}
-	t.Cleanup(func() { _ = socket.Close() })
-	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	c := &testClient{Conn: socket, reader: bufio.NewReader(socket)}
+	c.reader = bufio.NewReader(c.Conn)
+	t.Cleanup(func() { _ = c.Close() })
+	require.NoError(t, c.SetDeadline(time.Now().Add(testTimeout)))
 	for range takeoverRequestCount {
 		c.send(t, inlineRequest)
 		require.Contains(t, c.readResponse(t), "/inline")
@@ -165,7 +167,8 @@ func (s *testServer) exchange(t testing.TB, parts ...string) (responses []string
 		for _, part := range parts {
 			_, _ = io.WriteString(c, part) // The server may close the connection first.
 		}
-		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		// A TLS alert would stay unread, and a close with unread input discards the server's unsent output.
+		_ = c.socket.CloseWrite()
 	}()
 	for response := c.readResponse(t); response != ""; response = c.readResponse(t) {
 		responses = append(responses, response)
