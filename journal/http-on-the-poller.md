@@ -31,3 +31,10 @@ Three alternating runs of 4 s. Both rows have the single barrier, and differ onl
 | The poller | 87, 79, 83 | 4.0, 5.8, 5.5 | 46, 41, 43 | 5.2, 5.1, 5.3 |
 
 Traefik reached a gateway without any connection moving to the poller, probably because it negotiates HTTP/2. nginx's connections move.
+
+## Which requests stay on the poller
+
+A connection with a credential moves to the poller after four checks in a row at `/v1/auth`, `/oauth2/introspect` or `/v1/check`,
+in a gateway and in an agent. The poller uses the parser and the handlers of `net/http`, and returns the connection to it at any
+other request. That includes `HEAD`, a chunked body, a body above 4 KiB, and a header above 8 KiB or in several parts.
+`tessaly_http_check_connections` counts a gateway's connections on the poller.

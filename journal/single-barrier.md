@@ -137,3 +137,14 @@ Without leases, a store now paces only that gateway's stream, and they went from
 
 The freshness simulation now has ordered links that break and reopen, and voters that refuse for a while. Its nine mutants of rule 19 are all detected. The rarest, a log that is replaced by one of the same length, needed 433 seeds.
 The simulation of whole nodes detects a round that repeats a changed reply, an unmarked log and an unmarked release.
+
+## The timing that was kept
+
+None of these values affects an answer, because the barrier decides only when a check is tried.
+
+- A check moves from the barrier to its shard if that shard cannot prove it, if the shard answers 0.5 ms later than another, or if
+  its round is unanswered after 20 to 40 ms.
+- The rounds to one store, and a shard's grant requests, are also apart by an eighth of the age of the oldest unanswered one
+  above 4 ms, up to 15 ms.
+- A round that follows the last one within 0.5 ms of the least spacing omits one of the other zones, in turn. It does not if a
+  shard needs that zone for a majority, or if the remaining stores are slower by over 0.3 ms.
