@@ -100,3 +100,28 @@ In 703527, one goroutine spun in gRPC's retry loop for a new stream, which ends 
 With only that change, the seed at 3420516 has the same log up to that point, and passes.
 
 A disk may be rolled back during another store's verification again. Nothing may be lost then; the operator runs `trust-disk` only if a voter reports that it waits for the removed entries.
+
+## The catalog of faults
+
+A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes about 10 s of virtual time.
+
+| Faults | Effect |
+|---|---|
+| `kill`, `restart`, `pause`, `freeze` | SIGKILL, SIGTERM or SIGSTOP; a pause that also stops the machine's clocks and timers |
+| `reboot`, `power-cycle` | A machine or zone, or every machine, loses power and some of its unsynced writes |
+| `partition`, `store-partition`, `one-way`, `partial-partition` | A node or zone is cut off: from all, from the stores only, in one direction, or on random links |
+| `delay`, `stall`, `reset` | Links slow down; single connections stop for a while, or are reset |
+| `slow-disk`, `slow-apply`, `clock` | Slow fsyncs; slow applies; a stepped wall clock |
+| `transfer`, `cut-transfers`, `returning-leaders`, `failovers` | A leader hands over; all do while a lease holder is cut off; they move away and back while writes to them are held; several leaders in a row are deposed with uncommitted entries |
+| `drain`, `rejoin`, `empty-disk` | Replicas move; a store is also removed and added again; a disk is replaced |
+| `drain-power-loss`, `slow-snapshot` | Every machine loses power as drains finish; a disk is replaced, with snapshots that outlast the retained log if the fault is named |
+| `second-host`, `first-host`, `replaced-machine` | A store starts elsewhere while its first process runs; returns to an earlier host and disk after a voter has joined; boots again after its replacement |
+| `orderly-reboot`, `reboots-in-outage`, `missed-bootstrap` | A machine shuts down and boots; several do so while a zone is down; a store is killed during the bootstrap, and returns while another is down |
+| `sealed-disk`, `sealed-first-host`, `sealed-backup` | A store returns to its sealed disk after it has run from that disk, on another host or from a backup |
+| `six-voters`, `nine-voters`, `set-voters` | The first two select the layout for the other faults. The third changes the setting during them. |
+| `two-machines`, `zone-and-machine`, `alternating-zones`, `dead-machine`, `zone-and-disk` | The [compound failures](../docs/replication.md#voters) through which six or nine voters must serve |
+| `restored-zone`, `two-older-disks` | A zone's disks, or any two of six, are rolled back while the rest of their majority is away |
+| `forgotten-vote`, `forgotten-acknowledgement`, `duplicate-process` | Two majorities of five or nine voters share only one store, in two incarnations |
+| `divergence` | After the last request, two disks are rolled back with their marks. A replica must report that. |
+| `trust-during-move` | The stores stop or reboot while replicas move, and the operator trusts those that return. Nothing may be lost. |
+| `older-disk`, `older-majority`, `trust-disk` | A disk is rolled back; also while the only other copy of its writes is away; and the operator trusts it |

@@ -136,3 +136,25 @@ is not a measure of availability.
 On two cores of a busy machine the short fault suite takes 85 s. With the race detector on those cores, one run alone took
 37 s, and 77 s with two nodes per zone. The two together did not finish within 240 s. The cause was not established;
 fifteen instrumented servers on two cores is the likely one.
+
+## What each checker examines
+
+| Checker | What it examines |
+|---|---|
+| `revocation` | Every check and read after each kind of revocation, and after rotations |
+| `admin_revocation` | Streams and reads on every gateway around the revocation; in the simulation, also commits |
+| `parent_revocation` | Tokens obtained on every gateway around the revocation, a restore and recoveries |
+| `false_invalid` | That a token stays valid until a request that could invalidate it is sent |
+| `expiry` | Checks across an expiry, with 100 ms of tolerance, also on a node with a wrong clock |
+| `durability`, `staleness` | That no read returns a replaced version; every record is read at the end |
+| `linearizability` | Each account's history against a model, with Porcupine |
+| `idempotence` | That all decided attempts of a write agree |
+| `attempt_expiry` | That creations with a 61 s old attempt time are refused and leave no account |
+| `minority_refusal` | That a gateway without a majority answers nothing during the fault |
+| `availability` | That the other zones' gateways, the agent and the Go client serve before the fault ends |
+| `recovery` | That gateways serve, restores finish, gaps close and local voters are verified |
+| `vault_completeness` | Each copy's status, and its restore plans for a known sequence of writes |
+| `vault_immutability` | That the vault refuses live credentials, copies agree, and nothing archived goes back |
+| `restore_result` | Damaged and restored ranges and their neighbors against the model, with concurrent writes |
+| `node_health` | The exits and logs of a local cluster and the agent, race reports included |
+| `progress` | That the run had enough writes, revocations, answers and restores to prove something |
