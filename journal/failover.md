@@ -159,3 +159,30 @@ candidates are ranked by their durable log and campaign with their whole one. Th
 store and four on the dead one, which counts as active for 400 ms, and started a transfer. That refuses the shard's writes for an election timeout.
 
 A follower is now *silent* once its streams have ended or it has not responded for half an election timeout, and the balancer skips it. In 20 further runs the longest write took 41 to 95 ms.
+
+## The thresholds for a slow store
+
+Under the first and third conditions, the store also does not campaign.
+
+| Condition | A leader hands over |
+|---|---|
+| The median of its last 7 fsyncs is above 10 ms and four times another voter's | After 1 s |
+| One fsync takes over 400 ms and four times another voter's latency | At once, or else steps down |
+| Most other voters have found 5 of its last 25 reports late | After 400 ms |
+| It has been unable to take a write for 300 ms, and another voter does not lag | 100 ms later |
+
+After late reports, balancing gives the store no leader for 3 s to 1 minute. A store *lags* while a committed entry has waited
+300 ms for its database, and for 5 s after the last row's handover. It then does not campaign if another voter has no lag.
+`cluster status` reports a lag of 2 s.
+
+## The thresholds for a slow gateway
+
+Each store pings every gateway 25 times a second, and puts it on *probation* after either of these faults:
+
+- Its stream breaks, and it has not returned its leases.
+- Five of its last 25 answers took over 10 ms and four times the median of all gateways. Above 25,000 checks/s per core, an answer
+  is late only if it misses the next ping. A request counts as at least ten checks here.
+
+Probation ends after 3 s without a fault. That time doubles, up to a minute, if the gateway fails within a minute of its
+readmission. A probation outlasts the gateway's restarts and changes of leader. Lateness never puts half of the gateways on
+probation.
