@@ -42,4 +42,4 @@ tessaly bench check --protocol agent --rate 60000 --write-rate 0 --no-vault --to
 | Second, one run; the generator spun in every other second | 0.48 | 1.4 | 0.3 | 34 | 107 |
 
 The target of 1.5 ms is missed by about the generator's lag. A check has four thread wake-ups instead of two, and the client holds it for a batch. In a profile the agent spent 45% in the kernel and 16% in the
-scheduler. [A loop without `net/http`'s server](fleet-serving.md#http-second-round) took its CPU from 87 and 90 µs to 82 and 78, with no visible change of latency, and was not kept.
+scheduler. [A loop without `net/http`'s server](fleet-serving.md#http-second-attempt) took its CPU from 87 and 90 µs to 82 and 78, with no visible change of latency, and was not kept.

@@ -40,18 +40,18 @@ An independent model-run test of the fix found these on processes.
 | Find | Cause | Fix |
 |---|---|---|
 | The flood still filled the vault if its store had no report for 7 s. | Without a report, only the backlog budget counted. | Large operations are judged by the last report. |
-| A flood made the stores refuse another principal, which had written 48 MiB earlier and was idle. | The flood lowered the remaining space below that principal's excess. | A principal is refused only after it has itself written a further eighth of the remaining space. A fast flood therefore gets 5/9, not half. In the simulation at the brief's size, under a third of the free space now remains, and that test's bound became a quarter. |
+| A flood made the stores refuse another principal, which had written 48 MiB earlier and was idle. | The flood lowered the remaining space below that principal's excess. | A principal is refused only after it has itself written a further eighth of the remaining space. A fast flood therefore gets 5/9, not half. In the simulation at the full size, under a third of the free space now remains, and that test's bound became a quarter. |
 | With one copy down, a small copy decided, and ordinary writes were refused. | The second best of two is the worst. | The median, and of two the larger. |
 
 ## What remains
 
-A finite disk cannot keep unlimited writes, and the brief forbids stalling ordinary ones, so these can still end in a reported gap:
+A finite disk cannot keep unlimited writes, and the vault must not stall ordinary ones, so these can still end in a reported gap:
 
 - A principal at or below the sustainable rate, or an operator with small writes. Neither can be told from the standard load. The alarm `filling` warns a day ahead.
 - A flood of small writes while the vault is full or cut off from the leader. Also one of large writes, up to half of the backlog budget, at a store that has had no report since its start.
 - A series of principals, each of which takes half of the rest. The excess is in memory, so a store that restarts and then leads grants another half too.
 
-**Tests.** `TestWriterCannotFillTheVault` and `TestLargeWritesCannotExhaustTheBacklogOfAnAbsentVault` on processes; `store/historyquota_test.go` for 14 simulated days at the brief's size.
+**Tests.** `TestWriterCannotFillTheVault` and `TestLargeWritesCannotExhaustTheBacklogOfAnAbsentVault` on processes; `store/historyquota_test.go` for 14 simulated days at the full size.
 
 **Cost.** A burst can use half of the vault's free space, not all of it, and less where the copies and stores share one disk. Each committed entry takes one size computation and one map update on every replica, which was not measured.
 The first rule needs upgraded stores and vault nodes.

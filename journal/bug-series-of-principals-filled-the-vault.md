@@ -26,8 +26,8 @@ Each entry now has a hash of its admin token's account and reserved scopes, and 
 It costs 9 bytes per entry, and the replacement of a refused token is refused too, unless it is on another account. Earlier releases ignore the field, and their gateways' writes are counted by token.
 Charging the written prefix was not built: it would refuse the other writers of that prefix, such as one that disables an account.
 
-**Not fixable within the brief.** Small writes of enough different accounts or certificates, of one at the sustainable rate, or while the vault is full or cut off. Take a thousand services that each write 100 KB once, and one thief of their
-admin tokens who does the same: the stores see the same entries. Finite disks must then refuse both or drop history, and the brief forbids stalling live writes for the vault, but allows a reported gap.
+**Not fixable within the guarantees.** Small writes of enough different accounts or certificates, of one at the sustainable rate, or while the vault is full or cut off. Take a thousand services that each write 100 KB once, and one thief of their
+admin tokens who does the same: the stores see the same entries. Finite disks must then refuse both or drop history, and the guarantees forbid stalling live writes for the vault, but allow a reported gap.
 Only an operator can issue such a token, and the alarm `filling` comes first.
 
 **Tests.** `TestSeriesOfTokensOfOneAccountCannotFillTheVault` (processes), `TestLargeWritesOfASeriesOfPrincipalsCannotFillTheVault`, `TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes`, `TestStandardLoadIsNotRefusedAfterASeriesOfFloods`, `TestRefusalOutlastsARestartUntilTheVaultHasSpace`.

@@ -26,5 +26,5 @@ and a restore deleted 24 of 40 accounts with exit code 0.
 
 **Tests.** `TestWrongImageIsNotConfirmedByACopyOfItself`, `TestImageServesNoRestoreBeforeItsCheck`, `TestWrongImageBeforeAGapIsFoundByTheRevisionsAfterIt`, `TestImageThatAnotherCopyContradictsServesNoRestore`, and `history/baseimage_test.go`.
 
-**Cost.** A copy whose history no longer starts with the cluster's reads the registry once from two stores, and from each copy that is not upgraded. It serves no restore meanwhile. That was not timed at the brief's size.
+**Cost.** A copy whose history no longer starts with the cluster's reads the registry once from two stores, and from each copy that is not upgraded. It serves no restore meanwhile. That was not timed at the full size.
 Two stores that lie alike during that comparison make the copy discard right images; its entries and objects stay.

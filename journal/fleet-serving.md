@@ -69,7 +69,7 @@ At half the rates the p99 is a tenth. The generator's lag is 0.04 to 0.06 ms in 
 | Go clients on the barrier path, standard rates | 3.5 | 6.8 | 31 |
 
 The rounds of probes are now spaced by a kernel timer. On a saturated machine, where threads never sleep, the same HTTP load cost 77 µs, so about half of its cost is wake-ups.
-`net/http` starts a goroutine per request that watches the socket, and then interrupts it, and has no option against that. Reaching 80 µs probably needs an HTTP/1.1 server on the poller, which was not built. [It would not](#http-second-round).
+`net/http` starts a goroutine per request that watches the socket, and then interrupts it, and has no option against that. Reaching 80 µs probably needs an HTTP/1.1 server on the poller, which was not built. [It would not](#http-second-attempt).
 
 ## Step 3: the cache misses of a connection
 
@@ -116,7 +116,7 @@ Designs that lost, switched every second at half the rates (three seconds each, 
 They buy 0.3 ms with a seventh more CPU, which the full load lacks: there neither helped. Twice as many processors as cores changed nothing on three 8-vCPU machines. Gateways in processes of their own, on 4 cores, did not hold the
 rate in one run on a busy host, where the generator was short of cores too.
 
-## HTTP, second round
+## HTTP, second attempt
 
 At 60,000 checks/s without writes, on the barrier path, one run each: HTTP had a p99 of 7.2 ms and cost **147 µs**. Unary gRPC through the poller, on the same path, had 5.9 ms and **95 µs**. That is the limit for any HTTP server here, so
 none would reach 80 µs: the rounds of probes cost about 50 µs per check at this rate.

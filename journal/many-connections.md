@@ -149,7 +149,7 @@ Alternating runs. The middle row has every change but the server's poller. Runs 
 The server's poller saves 9 µs, and the generator's saves the server nothing. A check now costs 1.13 times the echo, and the echo itself misses both
 targets here. With writes, revocation p99 fell from 70 and 157 ms to 39 and 46 ms, but the servers' total only from 11.8 and 12.3 cores to 11.3 and 11.8.
 
-A wrong guess of the first round was that a poller would approach the closed loop's 20 µs. Of 37 µs in a profile, the scheduler is now 0.6. The kernel
+An early wrong guess was that a poller would approach the closed loop's 20 µs. Of 37 µs in a profile, the scheduler is now 0.6. The kernel
 has 16.4: the write 11.2, the read 3.5, epoll 1.2 and the clock 0.6. TLS, frames and the check have the rest, and its samples lie on first accesses to a
 connection's state and to the index, which suggests cache and TLB misses. That would also explain why a check costs 4 µs here and 1.6 in a batch. Allocation is 1.1 µs,
 so the remaining allocations, some of which are in `crypto/tls` and `http2`, were left. Prefetching the state of a batch's connections was not tried.

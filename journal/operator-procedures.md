@@ -1,6 +1,6 @@
 # Operator procedures
 
-Are the deployment guide and the runbook enough for someone who has only them and the binary? Both were followed by their
+Are the deployment guide and the runbook enough for someone who has only them and the binary? A model followed both by their
 text, without `tessaly dev`: nine nodes and three vault nodes on one machine's loopback interface, with 3,000 accounts.
 
 ## What was run

@@ -12,7 +12,7 @@ placeholder in a proxy file. That assertion was then removed from the copy, unti
 | A restore enables a blocked token's account | `TestRestoreGivesABlockedTokenNoAccessBack` | The token has its access back, after all four remedies |
 | The plan omits a principal's earlier writes | `TestRunbookForBadAutomationUndoesEarlierWritesAndKeepsTheJobDisabled` | No undo time |
 | A repeated `--account` is dropped; `--expected-revision 0` is unconditional | `TestUsageErrors` | Exit code 0 for both, and only the second account is revoked |
-| An empty `--prefix` restores every account | `TestUsageErrors` | No such error. The released command, run by hand, removed both accounts of a cluster. |
+| An empty `--prefix` restores every account | `TestUsageErrors` | No such error. The released command, run from a shell, removed both accounts of a cluster. |
 | A failed read of a damaged segment reports no gap | `TestFailedReadReportsTheExactGapInEveryCopy` | No gap |
 | Another spelling of an identity header; TokenReview without an audience | `TestAdaptersRefuseAmbiguousRequests`, `TestTraefik` | 200, and the application receives `Tessaly_account`; the token is accepted |
 | nginx fails on the largest response, and marks gateways down | `TestNginx`, `TestRefusedTokenMarksNoGatewayDownInNginx` | The largest token is never answered; `no live upstreams` for a valid one |
@@ -27,7 +27,7 @@ placeholder in a proxy file. That assertion was then removed from the copy, unti
 
 Every test failed on its fault, so none had to change.
 
-## Edited tests, read by someone other than their author
+## Edited tests, read by a model that did not write them
 
 | Edit | Verdict |
 |---|---|

@@ -15,7 +15,7 @@ that misses a withdrawal stops the shard until that copy reports again, or a rec
 | Copies of one zone's disks run beside the paused originals | No wrong answer; the originals exit |
 | The same with their runtime directories copied too | A revoked token was valid. The assumptions exclude a machine that is restored with its memory. |
 
-**The tester's own mistakes.** The first recording reported 24 prefix revocations that applied twice, which is now allowed before the reply. The second
+**The test's own mistakes.** The first recording reported 24 prefix revocations that applied twice, which is now allowed before the reply. The second
 allowed that, refused a later application, and found none. It had 202 failed checks after a zone and a machine failed, but the setting was 1 then.
 I expected a slow `flush_interval`, and a gateway that loses its probes, to admit a revoked token. Neither did, though the code seems to leave short windows.
 

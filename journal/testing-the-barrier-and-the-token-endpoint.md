@@ -26,4 +26,4 @@ An older recorder reported that a prefix revocation was applied more than once. 
 ## What remains weaker or untested
 
 The simulation excuses one reboot without a seal, so it misses a witness limit that is withdrawn up to 3 s late. The test of briefly refused probes no longer bounds their delay.
-The testers did not try power loss, stopped clocks, full disks, or recoveries together with index files.
+The models did not try power loss, stopped clocks, full disks, or recoveries together with index files.

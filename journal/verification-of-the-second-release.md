@@ -1,6 +1,6 @@
 # The check of commit `125331c`
 
-This is the last check before the second release, by a reader of the documentation who wrote none of the servers' code. [Guarantees](../docs/guarantees.md) lists each promise
+This is the last check before the second release, by a model that read the documentation and wrote none of the servers' code. [Guarantees](../docs/guarantees.md) lists each promise
 with its checker, and the promises that `verify` does not check. The load has varied data, required scopes, [imported tokens](verification-of-imports.md), and
 [the agent and the Go client's failover](verification-of-failover.md). Every seed below was new, and no run was repeated.
 
@@ -67,7 +67,7 @@ The same loads ran for 100 minutes on the commits that preceded it, mostly on ma
 Seed 531256 at `c64f96c` lost an acknowledged creation. Absent voters returned during `trust-disk`, and committed it 13 ms after another store had started the epoch. The shard was quarantined,
 but continued from the older log. The commit "Move a trusted epoch's seed to a store with a newer log" and its two successors were written for that race. 2,100 seeds with only that fault then passed at `72bd6b0`.
 
-## The guides, by hand
+## The guides, followed step by step
 
 On a clean clone of `c233e42`, these worked as written: the demo and the quick start; the deployment guide on loopback addresses, with adding, draining and removing a node, a rolling restart, the deny list and a new CA;
 the migration from PostgreSQL; and the runbook for bad automation, a stolen token, malicious revocations, a leaked token, a lost disk, a lost zone, a forced recovery, a rebuild and a low disk. Two sentences were added.
