@@ -19,3 +19,11 @@ Expiry used to pass over an unreadable manifest, and now keeps it until a later 
 **Evidence.** Three copies of e4225d2 signed a copied MinIO bucket as permanently lost. 12 s after their upgrade they had no gap, and a restore succeeded (one run). `TestAnyLostObjectsAreRecovered` hides random objects.
 
 **Cost.** A deleted object is an open gap until it expires, which raises only the warning alert. An object with wrong bytes is downloaded every 10 s while no source fills its gap.
+
+## The resulting rules
+
+- A failed read becomes a gap only if it still fails after the object store has written and read a new manifest, which rules out an outage of the whole store.
+- While a gap remains, the node reads its objects again every 20 flush intervals, and in each `vault verify`. An epoch boundary never closes this way.
+- In a bucket, a 404 counts as a missing object only if a listing confirms it. The node reads the version that has the signed hash. A segment whose name holds another party's object is stored under a new name, and a transfer that makes no progress for a minute is repeated.
+- A node that finds a damaged table in its local index stops serving, and replays the segments that no index file covers. A running `verify` fails. After a restart, the replay resumes where it stopped, or at the first damaged object.
+- A node does not reuse a local index from an earlier time at which it owned the shard, unless the objects continue the chain that it had then.

@@ -23,3 +23,10 @@ the history and gives it a lineage. Without that it would accept the image of an
 
 An image of a later epoch signs the gap before it as a boundary, after which nothing older would be fetched. So a gap that holds a recovery is filled as before. For an empty copy, that is any recovery in the cluster's past.
 Only the order was tested, with mock stores. The throughput of a refill was not measured.
+
+## The resulting rules
+
+- A copy that is empty, or over `image_interval` behind, first takes an image on which stores of two zones agree. It then refills four shards at a time, and stages at most half of the space above `minimum_free_space`.
+- If a recovery lies in the missing history, the copy takes the newest epoch first, and each epoch from its start. The gap at a boundary holds no write of the new epoch if the copy has the state that the recovery continued from.
+- A store that exceeds its backlog budget still has the newest part of its log. That gives two adjacent gaps, `entries_missing` and then `image_missing`, and `vault timeline` counts the writes of the second. A store that has a gap's entries keeps them, within its budget.
+- Once a gap is filled, the copy discards the stores' image after it, and those that it built on that image. It accepts no image of a state that it already knows.
