@@ -77,3 +77,27 @@ A local cluster (`tessaly dev up`: 3 nodes, 3 vault copies, 12 shards) with 20,0
 |---|---|---|
 | `approve` returns | 6.7, 6.7, 4.7 s | 0.4, 0.5, 0.5 s |
 | Every shard serves, the 5 s wait for old leases included | 12.6, 14.4, 10.4 s | 13.1, 11.1, 11.9 s |
+
+## Epoch numbers
+
+An epoch's Raft term, Raft index and topology version equal the time in microseconds, and its sequences start at 65,536 for each second since 2025. So every abandoned history is lower, even one that no reachable machine knows, unless a shard averaged more entries per second than that since its recovery. An earlier release, or an abandoned epoch whose clocks were ahead, can leave a vault copy above the cluster's sequences.
+
+A starting store asks the others for a newer topology. If one does not answer, it also waits up to 2 s for the vault. An epoch's first leader releases nothing until every old lease has ended.
+
+A forced recovery keeps the unconfirmed end of the surviving log, and a store that returns with a newer log before the shard has started takes it over. After `trust-disk`, a second voter needs a snapshot only if its log lacks over 8 MiB of the newest one, or differs from it. If a store cannot save an abandoned replica, it keeps the replica.
+
+## Lost request IDs
+
+A shard that comes from the vault lacks recent request IDs in three cases: a segment is unreadable, the copy lacks entries of its last 16 minutes (also from before an earlier recovery), or the IDs exceed 256 MiB. For 16 minutes, it then answers `UNAVAILABLE` to these writes, because they may be repeats:
+
+- a write whose `request_id` the caller chose, or that predates the recovery, including a revocation by account name or prefix;
+- the Go client's issuance of a supplied token ID.
+
+The revocation of one token is exempt. So are the other new writes of the Go client and the command line, and writes without a `request_id`. While commit times are over 16 minutes ahead of the clocks, the refusals last until one leader has led the shard for 16 minutes, and cover the IDs from before its term.
+
+## What a returned revocation covers
+
+- If the surviving log ends with entries that never committed, a lost revocation of a name or prefix also covers the records with their sequences.
+- A prefix revocation that comes from another shard has no sequence on this one. A shard that has the same revocation, or a later one, does nothing. Otherwise it revokes everything before its first token that was issued over 5 s after that revocation, or after the recovery.
+- The other shards also send a revocation that was interrupted in the 16 minutes before `missing_since`, because its repeat may be lost. After `--allow-missing-copies`, a shard that was down sends its own once it has a leader.
+- A copy whose storage was created after `missing_since` does not use up its one report, so that its former storage can still send one if it returns.

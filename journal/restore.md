@@ -58,3 +58,11 @@ and 8,192 rows, from history and from live rows, against a naive comparison of t
   while the archived head still advances.
 - A plan from the archived head alone misses the last half second, which is where an operator who plans right after a
   mistake looks. So the plan reads each leader's position and waits for ingest to reach it.
+
+## Details of the plan
+
+- `reinstated_writes` covers the fields that an earlier restore changed back, and access that a `--block` principal wrote last and another principal removed.
+- The search for `earlier_writes` goes back for at most 3 s of its own running time, or to a gap that every copy has. It matches names by their first two components. The confirmation warns that these writes may come back if an account regains access and another principal's writes are undone.
+- `restored_bytes` is an estimate, with documents in their stored form. `--changed-by` does not narrow `kept_revocation_count`.
+- A revocation that a copy sends before a job spares later records, unless the job returns to that revocation's own history.
+- A store counts as overloaded for pacing also when its commits take three times as long as before. A cursor in the shard makes a repeated batch harmless, and a restarted vault node resumes from `approvals/JOB.json`.
