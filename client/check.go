@@ -45,6 +45,8 @@ type CheckResult struct {
 	// The remaining fields are set if the token is valid.
 	Account    string
 	AccountUID uint64
+	// TokenID is not secret, so a service can log it.
+	TokenID string
 	// Scopes are the effective scopes, sorted.
 	Scopes     []string
 	Audiences  []string

@@ -36,6 +36,6 @@ func convertAnswer(answer *tessalyv1.CheckResponse, requirement registry.Require
 	}
 	return CheckResult{
 		Valid: true, Account: answer.Account, AccountUID: answer.AccountUid, Scopes: answer.Scopes, Audiences: answer.Audiences,
-		ExpireTime: time.Unix(answer.ExpireTimeUnixSeconds, 0).UTC(),
+		TokenID: answer.TokenId, ExpireTime: time.Unix(answer.ExpireTimeUnixSeconds, 0).UTC(),
 	}
 }

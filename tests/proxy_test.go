@@ -116,12 +116,13 @@ func (c *testCluster) requireFailClosed(user protocolCaller) {
 	revoked, revokedLater := c.commitWrite(client.IssueToken{Account: ledgerAccount}), c.commitWrite(client.IssueToken{Account: ledgerAccount})
 
 	result := user.sendUntilAnswered(http.MethodPost, "/orders?page=2", "body", "Authorization", "Bearer "+revoked.Token,
-		"Tessaly-Account", "other", "Tessaly-Scopes", "other", "Tessaly-Audiences", "other")
+		"Tessaly-Account", "other", "Tessaly-Scopes", "other", "Tessaly-Audiences", "other", "Tessaly-Token-Id", "other")
 	require.Equal(t, http.StatusOK, result.statusCode)
 	var received http.Header
 	require.NoError(t, json.Unmarshal([]byte(result.body), &received))
 	require.Equal(t, []string{ledgerAccount}, received["Tessaly-Account"])
 	require.Equal(t, []string{fmt.Sprintf("%016x", revoked.AccountUID)}, received["Tessaly-Account-Uid"])
+	require.Equal(t, []string{revoked.TokenID}, received["Tessaly-Token-Id"])
 	require.Equal(t, []string{"ledger:read ledger:write"}, received["Tessaly-Scopes"])
 	require.Empty(t, strings.Join(received["Tessaly-Audiences"], ""))
 	require.NotContains(t, received, "Authorization")

@@ -261,7 +261,7 @@ func (m *registryModel) predictCheck(state recordSet, id string, now time.Time) 
 	})
 	return client.CheckResult{
 		Valid: true, Account: token.Account, AccountUID: token.UID, Scopes: sortStrings(scopes),
-		Audiences: token.Audiences, ExpireTime: m.Issued[id].ExpireTime.UTC(),
+		TokenID: id, Audiences: token.Audiences, ExpireTime: m.Issued[id].ExpireTime.UTC(),
 	}
 }
 

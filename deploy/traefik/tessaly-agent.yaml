@@ -30,7 +30,7 @@ http:
         trustForwardHeader: false
         # These replace the end user's headers of the same names. Set no authRequestHeaders: the agent must see
         # every header to refuse another spelling of these, such as Tessaly_Account.
-        authResponseHeaders: [Tessaly-Account, Tessaly-Account-Uid, Tessaly-Scopes, Tessaly-Audiences]
+        authResponseHeaders: [Tessaly-Account, Tessaly-Account-Uid, Tessaly-Scopes, Tessaly-Audiences, Tessaly-Token-Id]
     # One middleware per requirement: scope=S for every scope, and at most one audience=A.
     tessaly-admin:
       forwardAuth:

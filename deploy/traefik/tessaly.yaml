@@ -32,7 +32,7 @@ http:
         trustForwardHeader: false
         # These replace the end user's headers of the same names. Set no authRequestHeaders: the gateway must see
         # every header to refuse another spelling of these, such as Tessaly_Account.
-        authResponseHeaders: [Tessaly-Account, Tessaly-Account-Uid, Tessaly-Scopes, Tessaly-Audiences]
+        authResponseHeaders: [Tessaly-Account, Tessaly-Account-Uid, Tessaly-Scopes, Tessaly-Audiences, Tessaly-Token-Id]
         tls:
           ca: /etc/tessaly-proxy/ca.crt
           cert: /etc/tessaly-proxy/client.crt

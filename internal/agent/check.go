@@ -44,7 +44,7 @@ func convertResult(result *client.CheckResult, err error, requirement registry.R
 	case result.Valid:
 		*storage = tessalyv1.CheckResponse{
 			Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: result.Account, AccountUid: result.AccountUID,
-			Scopes: result.Scopes, Audiences: result.Audiences, ExpireTimeUnixSeconds: result.ExpireTime.Unix(),
+			Scopes: result.Scopes, Audiences: result.Audiences, ExpireTimeUnixSeconds: result.ExpireTime.Unix(), TokenId: result.TokenID,
 		}
 	default:
 		*storage = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_INVALID, InvalidReason: result.Reason}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func newCheckOutput(secret string, result client.CheckResult, checkErr error) ch
 		return checkOutput{Result: "unavailable", TokenID: tokenID, Error: newErrorOutput(checkErr)}
 	case result.Valid:
 		return checkOutput{
-			Result: "valid", TokenID: tokenID, Account: result.Account, AccountUID: formatUID(result.AccountUID),
+			Result: "valid", TokenID: cmp.Or(result.TokenID, tokenID), Account: result.Account, AccountUID: formatUID(result.AccountUID),
 			Scopes: replaceNil(result.Scopes), Audiences: replaceNil(result.Audiences), ExpireTime: timestamp(result.ExpireTime),
 		}
 	default:

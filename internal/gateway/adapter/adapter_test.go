@@ -56,7 +56,9 @@ type mockGateway struct {
 
 func (m *mockGateway) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
 	m.lastCheck, m.lastContext = request, ctx
-	return &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 255, Audiences: m.audiences}, m.err
+	return &tessalyv1.CheckResponse{
+		Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: "a/b", AccountUid: 255, Audiences: m.audiences, TokenId: "id",
+	}, m.err
 }
 
 // mockChecker passes the checks of one connection to its gateway.
@@ -158,6 +160,7 @@ func TestSubrequestSeparatesTheCallerFromTheToken(t *testing.T) {
 	gateway := &mockGateway{}
 	response := gateway.serve(t, http.MethodGet, "/v1/auth", nil, "Authorization", "bearer secret")
 	require.Equal(t, "00000000000000ff", response.Header().Get("Tessaly-Account-Uid"))
+	require.Equal(t, "id", response.Header().Get("Tessaly-Token-Id"))
 	require.Equal(t, "secret", gateway.lastCheck.GetToken())
 	require.Empty(t, metadata.ValueFromIncomingContext(gateway.lastContext, "authorization"))
 	// The gateway needs the address to discard send times from its own host.
@@ -207,6 +210,7 @@ func TestEnvoyApproval(t *testing.T) {
 	expected := &authv3.CheckResponse{Status: &statuspb.Status{}, HttpResponse: &authv3.CheckResponse_OkResponse{OkResponse: &authv3.OkHttpResponse{
 		Headers: []*corev3.HeaderValueOption{
 			buildHeaderOption("tessaly-account", "a/b"), buildHeaderOption("tessaly-account-uid", "00000000000000ff"), buildHeaderOption("tessaly-audiences", audience),
+			buildHeaderOption("tessaly-token-id", "id"),
 		},
 		HeadersToRemove: []string{"tessaly-scopes"},
 	}}}
@@ -217,7 +221,7 @@ func TestEnvoyApproval(t *testing.T) {
 func TestIntrospectionDocument(t *testing.T) {
 	response := (&mockGateway{audiences: []string{"a", `"b"`}}).serve(t, http.MethodPost, "/oauth2/introspect", strings.NewReader("token=secret"))
 	require.JSONEq(t, `{"active": true, "token_type": "Bearer", "sub": "a/b", "client_id": "a/b", "account_uid": "00000000000000ff", "exp": 0,
-		"aud": ["a", "\"b\""]}`, response.Body.String())
+		"jti": "id", "aud": ["a", "\"b\""]}`, response.Body.String())
 }
 
 // jsonMarshaler emits default values, so this fails if CheckResponse gains a field.

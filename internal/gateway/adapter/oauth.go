@@ -53,6 +53,9 @@ func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) 
 	addString(document, `{"active":true,"token_type":"Bearer","sub":`, checked.GetAccount())
 	addString(document, `,"client_id":`, checked.GetAccount())
 	addUID(document, `,"account_uid":`, checked.GetAccountUid())
+	if tokenID := checked.GetTokenId(); tokenID != "" {
+		addString(document, `,"jti":`, tokenID)
+	}
 	document.RawStr(`,"exp":`)
 	document.Int64(checked.GetExpireTimeUnixSeconds())
 	if scopes := checked.GetScopes(); len(scopes) > 0 {

@@ -28,13 +28,13 @@ const (
 var insufficientScopeDocument = []byte(`{"error":"insufficient_scope"}`)
 
 // identityHeaders are set on every allowed request, even if empty, so that they replace an end user's.
-var identityHeaders = [...]string{"Tessaly-Account", "Tessaly-Account-Uid", "Tessaly-Scopes", "Tessaly-Audiences"}
+var identityHeaders = [...]string{"Tessaly-Account", "Tessaly-Account-Uid", "Tessaly-Scopes", "Tessaly-Audiences", "Tessaly-Token-Id"}
 
 // listIdentityValues returns the value of each of identityHeaders.
 func listIdentityValues(checked *tessalyv1.CheckResponse) [len(identityHeaders)]string {
 	return [...]string{
 		checked.GetAccount(), string(appendUID(make([]byte, 0, 16), checked.GetAccountUid())),
-		strings.Join(checked.GetScopes(), " "), strings.Join(checked.GetAudiences(), " "),
+		strings.Join(checked.GetScopes(), " "), strings.Join(checked.GetAudiences(), " "), checked.GetTokenId(),
 	}
 }
 
