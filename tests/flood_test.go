@@ -95,6 +95,7 @@ func (f *flood) sendIssues() *floodCounts {
 
 func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 	const revocationCount, minRefusalCount, leaseScenario = 10, 1000, "checks and writes, with leases"
+	const addedClientInterval = 10 * time.Second
 	// Each scenario returns the kinds of request that must be refused. The first must also get answers.
 	for name, start := range map[string]func(*flood) []*floodCounts{
 		"checks":      func(f *flood) []*floodCounts { return []*floodCounts{f.sendChecks()} },
@@ -117,7 +118,7 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 			}
 			defer f.callers.Wait()
 			defer stopFlood()
-			flooded := start(f)
+			flooded, lastClientTime := start(f), time.Now()
 			c.waitUntil(func() error {
 				// A gateway that refuses the excess fast enough leaves the client none to refuse. Its refusals arrive as unavailable.
 				shedCount := int64(c.readMetric("a1", `tessaly_gateway_refused_requests_total{class="checks"}`))
@@ -126,6 +127,11 @@ func TestFloodsFailNoRevocationAndEndByThemselves(t *testing.T) {
 						return counts.refused.Load()+shedCount < minRefusalCount
 					}
 					return counts.refused.Load() < minRefusalCount
+				}
+				// On a busy machine, one client can be slower than the gateway.
+				if slices.Contains(flooded, &f.checks) && isBelowMinimum(&f.checks) && time.Since(lastClientTime) > addedClientInterval {
+					f.sendChecks()
+					lastClientTime = time.Now()
 				}
 				if flooded[0].answered.Load() == 0 || slices.ContainsFunc(flooded, isBelowMinimum) {
 					return fmt.Errorf("refused_check_count=%d shed_check_count=%d refused_write_count=%d, expected answers and %d refusals",
