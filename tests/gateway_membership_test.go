@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -84,8 +85,11 @@ func TestGatewayJoinsAndLeavesByItself(t *testing.T) {
 	c.requireInvalid(issued.Token, client.InvalidRevoked)
 	require.False(t, c.checkUntilAnswered(caller, issued.Token).Valid)
 	for _, command := range [][]string{{"restore", "status"}, {"cluster", "drain-node", "a1", "--yes"}, {"recovery", "status"}} {
-		_, stderr := runner.runText(exitUnavailable, append(command, "--endpoint", firstAddress, "--timeout", "1s")...)
-		require.Contains(t, stderr, "gateway certificate")
+		// The command repeats a refused call until its timeout, which can also end before the first refusal.
+		c.waitUntil(func() error {
+			_, stderr := runner.runText(exitUnavailable, append(command, "--endpoint", firstAddress, "--timeout", "1s")...)
+			return expectTrue(strings.Contains(stderr, "gateway certificate"), "command=%q stderr=%q, expected the gateway's refusal", command, stderr)
+		})
 	}
 	// An operator's client tries its other endpoints.
 	_, err := c.openClient(func(options *client.Options) {
