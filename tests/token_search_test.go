@@ -108,9 +108,9 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	waitForUses("used", "used", "unused")
 
-	// A store dates its tracking back by 10 s.
+	// A store dates its tracking back by 10 s. The last search starts 2 s after the token's creation, and 4 s before that date.
 	c.waitUntil(func() error {
-		return expectTrue(time.Since(unused.CommitTime) > 13*time.Second, "the token is too new")
+		return expectTrue(time.Since(unused.CommitTime) > 17*time.Second, "the token is too new")
 	})
 	for _, name := range []string{"a1", "b1"} {
 		require.NoError(t, c.StopNodes(name))
@@ -121,7 +121,7 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	waitForUses("used", "used", "unknown")
 	page, err := callUntilAnswered(c, func() (*tessalyv1.ListTokensResponse, error) {
 		return tessalyv1.NewRegistryServiceClient(c.dialGateway("c1")).SearchTokens(c.ctx,
-			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Since(unused.CommitTime) - time.Second/2)})
+			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Since(unused.CommitTime) - 2*time.Second)})
 	})
 	require.NoError(t, err)
 	require.Empty(t, page.GetTokens())
