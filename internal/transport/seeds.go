@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/dial"
@@ -22,11 +23,19 @@ type Seeds struct {
 	Logger      *slog.Logger
 }
 
-// Run calls ask with one seed after another while reachesStore returns false, until ctx ends.
+// Run calls ask with every seed while reachesStore returns false, until ctx ends. It asks them concurrently, so that
+// a silent one delays no other.
 func (s Seeds) Run(ctx context.Context, reachesStore func() bool, ask func(context.Context, *Connection) error) {
-	hasLogged := false
-	for attempt := 0; len(s.Addresses) > 0; attempt++ {
-		if address := s.Addresses[attempt%len(s.Addresses)]; reachesStore() {
+	var seeds sync.WaitGroup
+	for _, address := range s.Addresses {
+		seeds.Go(func() { s.runSeed(ctx, address, reachesStore, ask) })
+	}
+	seeds.Wait()
+}
+
+func (s Seeds) runSeed(ctx context.Context, address string, reachesStore func() bool, ask func(context.Context, *Connection) error) {
+	for hasLogged := false; ; {
+		if reachesStore() {
 			hasLogged = false
 		} else if err := s.askSeed(ctx, address, ask); err != nil && !hasLogged && ctx.Err() == nil {
 			hasLogged = true
