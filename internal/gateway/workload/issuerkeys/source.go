@@ -60,13 +60,16 @@ func (s Source) buildRoots() (roots *x509.CertPool, err error) {
 
 // parseKeySet returns the public signature keys, which may be none. It skips those of unknown types, as RFC 7517 section 5 advises.
 func parseKeySet(encoded []byte) (keys []jose.JSONWebKey, hasSecret bool, err error) {
-	var set struct{ Keys []json.RawMessage }
+	var set struct{ Keys json.RawMessage }
 	if err := json.Unmarshal(encoded, &set); err != nil {
 		return nil, false, fmt.Errorf("jwks: %w", err)
-	} else if set.Keys == nil {
-		return nil, false, errors.New(`jwks: "keys" is missing, expected an array`)
 	}
-	for _, encodedKey := range set.Keys {
+	// Issuers that are written in Go encode an empty array as null.
+	var encodedKeys []json.RawMessage
+	if json.Unmarshal(set.Keys, &encodedKeys) != nil {
+		return nil, false, errors.New(`jwks: "keys" is missing or has another type, expected an array`)
+	}
+	for _, encodedKey := range encodedKeys {
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(encodedKey) != nil {
 			continue
