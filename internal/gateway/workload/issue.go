@@ -91,13 +91,20 @@ func (s *Service) IssueToken(ctx context.Context, form url.Values, authorization
 	return s.commitIssuance(ctx, planned)
 }
 
-func (s *Service) authenticate(ctx context.Context, client credential, account string) (record *index.Record, err error) {
+// authenticate accepts a client secret only on a current index, because no leader may check it again.
+func (s *Service) authenticate(ctx context.Context, client credential, account string) (*index.Record, error) {
 	_, shard := s.state.Lookup(client.id)
-	err = s.confirmRefusal(ctx, shard, func() (err error) {
-		record, err = s.findValidRecord(client, account)
+	err := s.confirmRefusal(ctx, shard, func() error {
+		_, err := s.findValidRecord(client, account)
 		return err
 	})
-	return record, err
+	if err != nil {
+		return nil, err
+	}
+	if err := s.state.Synchronize(ctx, shard); err != nil {
+		return nil, err
+	}
+	return s.findValidRecord(client, account)
 }
 
 // findValidRecord accepts any account if account is empty.
