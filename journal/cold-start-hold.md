@@ -44,3 +44,10 @@ A copy with a `flush_interval` near the 2 s or 5 s can miss them.
 
 **What remains.** With the vault down, a rollback looks like a restart. If one voter keeps running but lags, and the others return to backups, it ends
 their holds. Both are outside the [assumptions](../docs/guarantees.md#assumptions).
+
+## Silent seeds outlasted the wait
+
+The wait of 5 s assumes that a running vault reaches the stores within it. A copy that restarted with the stores asked its seeds one at a time, 2.25 s each.
+With three or four addresses of removed machines first in the list, stores that had returned to a backup accepted a revoked token 52 to 136 times, in 4 of 4 runs
+on real processes. With up to two, none of 5 runs did. Every seed now has its own goroutine, and the run with four silent seeds passes.
+A longer wait would only have raised the number of silent seeds that it takes.

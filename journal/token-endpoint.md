@@ -12,3 +12,15 @@ The endpoint needs no other credential, so anyone can load it. These choices wer
 - **Keys stay in memory**, and are fetched in advance. A gateway that restarts during an issuer's outage has none.
 
 Letting any token revoke itself failed an existing test of the released behavior. Only a token with a parent can be revoked by its holder.
+
+## What an independent test found
+
+The design says that the index only refuses, and that the leader decides. That was wrong for one credential: a client secret that is sent beside a subject token
+or a JWT is no parent, so no leader saw it. After its revocation had returned, another gateway accepted it in 1 of 4 exchanges without a fault, 4 of 4 with
+that zone 300 ms behind, and 11 of 12 after a pause. It gave no further access, because the subject token alone suffices. The gateway now takes a barrier before it accepts
+such a secret, and none of 12 was accepted. Sending the secret's ID to the leader would save that round trip, but needs a new field and a fence on a second shard.
+
+An issuer that published `{"keys":null}`, which is Go's encoding of an empty set, kept its withdrawn key accepted. That now counts as an empty set.
+
+Keeping issuers' keys on a gateway's disk would let it restart during an issuer's outage. It was not built: a gateway that was down while a key was withdrawn would
+accept that key again, with no bound on its age. A refusal with 503 is the safer failure, and `--jwks-file` avoids it.
