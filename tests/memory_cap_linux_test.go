@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,9 +86,11 @@ func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	admin := c.createAccountWithToken("admin/checker", "tessaly:check")
 	c.requireValid(admin.Token)
+	// A store that becomes the leader allocates a row cache.
+	c.pinLeader("admin/checker", "b1")
 	var ping bytes.Buffer
 	require.NoError(t, http2.NewFramer(&ping, nil).WritePing(false, [8]byte{}))
-	pings := bytes.Repeat(ping.Bytes(), 1<<20)
+	pings := bytes.Repeat(ping.Bytes(), 1<<12)
 	measureUnchargedBytes := func() int {
 		return c.readLiveHeapBytes("a1") - int(c.readMetric("a1", "tessaly_public_call_bytes")+c.readMetric("a1", anonymousBytesMetric))
 	}
@@ -95,16 +98,28 @@ func TestOutputQueuesAreChargedToABudget(t *testing.T) {
 	// The nodes open their connections to each other during the first second.
 	c.waitUntilHealthy()
 	before := measureUnchargedBytes()
-	var writers sync.WaitGroup
+	var writeCount, closedCount atomic.Int64
 	for range connectionCount {
 		// The call makes the connection an authenticated one.
 		connection := c.startBlockedCalls(c.getNode("a1").GRPCAddress, 1, make([]byte, 5),
 			":method", "POST", ":path", healthpb.Health_Check_FullMethodName, "content-type", "application/grpc", "authorization", "Bearer "+admin.Token)
-		require.NoError(t, connection.SetWriteDeadline(time.Now().Add(refusalTimeout)))
-		writers.Go(func() { _, _ = connection.Write(pings) }) // It ends at the deadline.
+		go func() {
+			defer closedCount.Add(1)
+			for _, err := connection.Write(pings); err == nil; _, err = connection.Write(pings) {
+				writeCount.Add(1)
+			}
+		}()
 	}
-	writers.Wait()
-	actual := (measureUnchargedBytes() - before) / connectionCount
-	t.Logf("uncharged_bytes=%d", actual)
-	require.Less(t, actual, maxUnchargedBytes, "uncharged bytes per connection")
+	// While the gateway still parses frames, their garbage counts as live. It can do so after the writes have blocked.
+	c.waitUntil(func() error {
+		previousCount := writeCount.Load()
+		time.Sleep(time.Second)
+		if addedCount := writeCount.Load() - previousCount; addedCount > 0 {
+			return fmt.Errorf("write_count=%d in 1 s, expected that the gateway stops reading", addedCount)
+		}
+		actual := (measureUnchargedBytes() - before) / connectionCount
+		t.Logf("uncharged_bytes=%d", actual)
+		require.Zero(t, closedCount.Load(), "closed connections")
+		return expectTrue(actual < maxUnchargedBytes, "uncharged_bytes=%d per connection, expected less than %d", actual, maxUnchargedBytes)
+	})
 }
