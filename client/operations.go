@@ -74,7 +74,8 @@ type IssueToken struct {
 	RevocationsPerMinute uint32
 	// WriteBytesPerMinute limits the bytes that an admin token's writes store. Zero selects the default of 4 GiB.
 	WriteBytesPerMinute uint64
-	// ClientSecret issues a token that no check accepts, and that obtains others at POST /oauth2/token. Its default TTL is 90 days.
+	// ClientSecret issues a token that no check accepts, and that obtains others at POST /oauth2/token. Its default TTL is 90 days,
+	// or the cluster's limit if that is shorter, which the client reads first.
 	ClientSecret bool
 	// ParentID names a client secret, federation rule or token of the account. The new token is valid only while that one is.
 	ParentID string
@@ -210,9 +211,6 @@ func (o RevokeAccount) prepare() (preparedOperation, error) {
 }
 
 func (o IssueToken) prepare() (preparedOperation, error) {
-	if o.ClientSecret && o.TokenID == "" {
-		o.TTL = cmp.Or(o.TTL, registry.DefaultClientSecretLifetime)
-	}
 	prepared, err := prepareToken(token.SlotOf(o.Account), o.TTL, o.TokenID)
 	if o.ParentID != "" {
 		err = cmp.Or(err, validateTokenID(o.ParentID))

@@ -11,7 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
-// maxConcurrentLifetimeReads bounds the reads of one batch of rotations.
+// maxConcurrentLifetimeReads bounds the reads of one batch.
 const maxConcurrentLifetimeReads = 16
 
 // findOpenRotation returns the operation if it is a rotation that names neither a TTL nor a new token.
@@ -21,6 +21,29 @@ func findOpenRotation(operation Operation) (rotation RotateToken, found bool) {
 	}
 	rotation, found = operation.(RotateToken)
 	return rotation, found && rotation.TTL == 0 && rotation.NewTokenID == ""
+}
+
+// findOpenSecret returns the operation if it issues a client secret, and names neither a TTL nor a token.
+func findOpenSecret(operation Operation) (issuance IssueToken, found bool) {
+	if pointer, isPointer := operation.(*IssueToken); isPointer {
+		operation = *pointer
+	}
+	issuance, found = operation.(IssueToken)
+	return issuance, found && issuance.ClientSecret && issuance.TTL == 0 && issuance.TokenID == ""
+}
+
+// fillSecretLifetime gives a client secret its default lifetime, which depends on the cluster's limit.
+func (c *Client) fillSecretLifetime(ctx context.Context, issuance IssueToken) (Operation, error) {
+	var response *tessalyv1.ListEndpointsResponse
+	if failure := c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) (err error) {
+		response, err = tessalyv1.NewClusterServiceClient(connection).ListEndpoints(ctx, new(tessalyv1.ListEndpointsRequest))
+		return err
+	}); failure != nil {
+		failure.Message = "read the cluster's longest lifetime, because the client secret has no TTL: " + failure.Message
+		return nil, failure
+	}
+	issuance.TTL = registry.ComputeClientSecretLifetime(time.Duration(response.GetMaxTokenLifetimeSeconds()) * time.Second)
+	return issuance, nil
 }
 
 // getSuppliedTokenID returns the ID of the new token, if the operation's caller has generated one.
@@ -39,9 +62,12 @@ func getSuppliedTokenID(operation Operation) string {
 	}
 }
 
-// fillLifetime gives a rotation that names no lifetime that of its old token. The client needs it before the write,
-// because it generates the new token, which contains its expiry. newIDs has the IDs that the batch's caller has generated.
+// fillLifetime gives a rotation that names no lifetime that of its old token, and a client secret its default. The client needs it
+// before the write, because it generates the new token, which contains its expiry. newIDs has the IDs that the batch's caller has generated.
 func (c *Client) fillLifetime(ctx context.Context, operation Operation, newIDs map[string]bool) (Operation, error) {
+	if issuance, found := findOpenSecret(operation); found {
+		return c.fillSecretLifetime(ctx, issuance)
+	}
 	rotation, found := findOpenRotation(operation)
 	if !found {
 		return operation, nil
@@ -77,7 +103,8 @@ func (c *Client) fillLifetimes(ctx context.Context, operations []Operation) ([]O
 		}
 	}
 	for index, operation := range operations {
-		if _, found := findOpenRotation(operation); found {
+		_, isOpenSecret := findOpenSecret(operation)
+		if _, isOpenRotation := findOpenRotation(operation); isOpenRotation || isOpenSecret {
 			group.Go(func() (err error) {
 				filled[index], err = c.fillLifetime(ctx, operation, newIDs)
 				return err

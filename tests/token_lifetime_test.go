@@ -62,6 +62,21 @@ func TestLimitsOfANewTokensLifetime(t *testing.T) {
 			_, err := c.operator.WriteBatch(c.ctx, []client.Operation{client.IssueToken{Account: ledgerAccount, TTL: maxLifetime + day}, client.RevokeToken{TokenID: old.TokenID}})
 			require.ErrorContains(t, err, "lifetime")
 		},
+		"a client secret's default lifetime is capped": func(t *testing.T, c *testCluster, _ client.WriteResult) {
+			secret := client.IssueToken{Account: ledgerAccount, ClientSecret: true}
+			requireRemainingLifetime(t, maxLifetime, c.commitWrite(secret).TokenID)
+			results, err := c.operator.WriteBatch(c.ctx, []client.Operation{&secret, client.IssueToken{Account: ledgerAccount}})
+			require.NoError(t, err)
+			requireRemainingLifetime(t, maxLifetime, results[0].TokenID)
+			requireRemainingLifetime(t, client.DefaultTTL, results[1].TokenID)
+		},
+		"a generated client secret's default lifetime is capped": func(t *testing.T, c *testCluster, _ client.WriteResult) {
+			generated, err := callUntilAnswered(c, func() (*tessalyv1.WriteResult, error) {
+				return service.IssueToken(c.ctx, &tessalyv1.IssueTokenRequest{Account: ledgerAccount, ClientSecret: true})
+			})
+			require.NoError(t, err)
+			requireRemainingLifetime(t, maxLifetime, generated.GetTokenId())
+		},
 		"times need both scopes on the account": func(t *testing.T, c *testCluster, old client.WriteResult) {
 			admin := c.createAccountWithToken("admin", "tessaly:revoke:other/", "tessaly:write:payments/")
 			_, err := callUntilAnswered(c, func() (*tessalyv1.Token, error) {

@@ -70,7 +70,7 @@ func (s *clusterService) ListEndpoints(ctx context.Context, _ *tessalyv1.ListEnd
 	if current == nil {
 		return nil, apierror.New(reasonUnavailable, "node %q has no topology yet", s.node.self.Name)
 	}
-	response := &tessalyv1.ListEndpointsResponse{}
+	response := &tessalyv1.ListEndpointsResponse{MaxTokenLifetimeSeconds: uint64(s.node.topology.GetMaxTokenLifetime().Seconds())}
 	for _, member := range current.Nodes {
 		if member.Gateway {
 			response.Endpoints = append(response.Endpoints,

@@ -58,10 +58,12 @@ func (*ListEndpointsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListEndpointsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Endpoints     []*Endpoint            `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Endpoints []*Endpoint            `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The longest lifetime of a new token, for a client that generates the token and so must choose its expiry. Zero if unknown.
+	MaxTokenLifetimeSeconds uint64 `protobuf:"varint,2,opt,name=max_token_lifetime_seconds,json=maxTokenLifetimeSeconds,proto3" json:"max_token_lifetime_seconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ListEndpointsResponse) Reset() {
@@ -99,6 +101,13 @@ func (x *ListEndpointsResponse) GetEndpoints() []*Endpoint {
 		return x.Endpoints
 	}
 	return nil
+}
+
+func (x *ListEndpointsResponse) GetMaxTokenLifetimeSeconds() uint64 {
+	if x != nil {
+		return x.MaxTokenLifetimeSeconds
+	}
+	return 0
 }
 
 type Endpoint struct {
@@ -1695,9 +1704,10 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/tessaly/v1/cluster.proto\x12\n" +
 	"tessaly.v1\"\x16\n" +
-	"\x14ListEndpointsRequest\"K\n" +
+	"\x14ListEndpointsRequest\"\x88\x01\n" +
 	"\x15ListEndpointsResponse\x122\n" +
-	"\tendpoints\x18\x01 \x03(\v2\x14.tessaly.v1.EndpointR\tendpoints\"x\n" +
+	"\tendpoints\x18\x01 \x03(\v2\x14.tessaly.v1.EndpointR\tendpoints\x12;\n" +
+	"\x1amax_token_lifetime_seconds\x18\x02 \x01(\x04R\x17maxTokenLifetimeSeconds\"x\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +

@@ -1475,7 +1475,8 @@ type IssueTokenRequest struct {
 	// With token_id: the lifetime from which the client computed its expiry, which a rotation keeps by default. Without
 	// it, that is the time from the commit to the expiry.
 	LifetimeSeconds uint32 `protobuf:"varint,11,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	// No check accepts the token. It obtains tokens of its account at POST /oauth2/token, and its default ttl is 90 days.
+	// No check accepts the token. It obtains tokens of its account at POST /oauth2/token, and its default ttl is 90 days,
+	// or store.max_token_lifetime if that is shorter.
 	ClientSecret bool `protobuf:"varint,20,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
 	// A client secret, federation rule or token of the same account. The new token is valid only while that one is, expires
 	// no later, and has at most its scopes and audiences.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -16,8 +14,12 @@ import (
 // Client secrets and federation rules are token rows, and a token that was obtained with one names it as its parent.
 // See journal/token-parents.md.
 
-// DefaultClientSecretLifetime applies to a client secret issued with neither a ttl nor an ID.
-const DefaultClientSecretLifetime = 90 * 24 * time.Hour
+const defaultClientSecretLifetime = 90 * 24 * time.Hour
+
+// ComputeClientSecretLifetime returns the lifetime of a client secret issued with neither a ttl nor an ID. A maxLifetime of zero is no limit.
+func ComputeClientSecretLifetime(maxLifetime time.Duration) time.Duration {
+	return min(defaultClientSecretLifetime, cmp.Or(maxLifetime, defaultClientSecretLifetime))
+}
 
 // GetTokenKind returns what a row stands for.
 func GetTokenKind(row *logentry.TokenRow) validity.Kind {
@@ -68,8 +70,6 @@ func prepareRestrictions(request *tessalyv1.IssueTokenRequest) error {
 	case request.GetParentTokenId() != "":
 		_, err := ParseTokenID("parent_token_id", request.GetParentTokenId())
 		return err
-	case request.GetClientSecret() && request.GetTokenId() == "" && request.GetTtl() == nil:
-		request.Ttl = durationpb.New(DefaultClientSecretLifetime)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -13,7 +14,7 @@ import (
 )
 
 func issueSecret() *tessalyv1.Operation {
-	return wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", ClientSecret: true})
+	return wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", ClientSecret: true, Ttl: durationpb.New(90 * 24 * time.Hour)})
 }
 
 func issueChild(parentID string) *tessalyv1.Operation {

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
@@ -56,6 +58,9 @@ func (c *writeCall) prepareParts() (err error) {
 func (s *writeSender) prepareOperations(operations []*tessalyv1.Operation, now time.Time) ([]registry.Prepared, error) {
 	prepared := make([]registry.Prepared, len(operations))
 	for index := range s.iterateForCompression(len(operations)) {
+		if issuance := operations[index].GetIssueToken(); issuance.GetClientSecret() && issuance.GetTokenId() == "" && issuance.GetTtl() == nil {
+			issuance.Ttl = durationpb.New(registry.ComputeClientSecretLifetime(s.writer.options.Topology.GetMaxTokenLifetime()))
+		}
 		var err error
 		if prepared[index], err = registry.PrepareOperation(operations[index], now); err != nil {
 			return nil, addOperationIndex(err, index, len(operations))
