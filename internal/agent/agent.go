@@ -59,9 +59,7 @@ func Run(ctx context.Context, options Options) error {
 	checks := &checkService{client: registryClient}
 	var renewer *tokenfile.Renewer
 	if options.Renewal.TokenFile != "" {
-		if renewer, err = tokenfile.New(options.Renewal, registryClient, options.Client); err != nil {
-			return err
-		}
+		renewer = tokenfile.New(options.Renewal, registryClient, options.Client)
 	}
 	if err = checks.probe(ctx); client.ReasonOf(err) == client.ReasonUnavailable {
 		options.Logger.Warn("no gateway answers yet", "error", err)

@@ -44,6 +44,11 @@ keep a valid token in that file. /readyz then waits for the first one.`,
 			if renewal := options.Renewal; (renewal.IdentityFile == "" || renewal.TokenFile == "") && slices.ContainsFunc(renewalFlags, command.Flags().Changed) {
 				return newUsageError("--identity-file=%q and --token-file=%q, expected both for a token file", renewal.IdentityFile, renewal.TokenFile)
 			}
+			if options.Renewal.TokenFile != "" {
+				if err := options.Renewal.CheckFiles(); err != nil {
+					return withExitCode(exitUsage, err)
+				}
+			}
 			if options.Logger, err = app.newServerLogger(level); err != nil {
 				return err
 			}

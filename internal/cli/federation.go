@@ -106,10 +106,12 @@ func (app *application) readPublicKeyFile(flag, path string) (string, error) {
 	if err != nil {
 		return "", newUsageError("%s: %w", flag, err)
 	}
-	if len(content) == 0 || len(content) > registry.MaxRuleKeyBytes {
+	// A repeated creation compares the text, so line endings and surrounding blank lines are normalized.
+	text := strings.TrimSpace(strings.ReplaceAll(string(content), "\r\n", "\n"))
+	if text == "" || len(content) > registry.MaxRuleKeyBytes {
 		return "", newUsageError("%s=%s: expected 1 to %d bytes", flag, path, registry.MaxRuleKeyBytes)
 	}
-	return string(content), nil
+	return text, nil
 }
 
 func newFederationRevokeCommand(app *application) *cobra.Command {

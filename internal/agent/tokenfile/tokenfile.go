@@ -50,17 +50,14 @@ type Renewer struct {
 	hasWritten atomic.Bool
 }
 
-// New returns a Renewer that uses the gateways of registryClient, which was built from clientOptions. It fails if
-// IdentityFile is unusable, or if the directory of TokenFile is not writable.
-func New(options Options, registryClient *client.Client, clientOptions client.Options) (*Renewer, error) {
-	if err := options.checkFiles(); err != nil {
-		return nil, err
-	}
+// New returns a Renewer that uses the gateways of registryClient, which was built from clientOptions.
+func New(options Options, registryClient *client.Client, clientOptions client.Options) *Renewer {
 	endpoint := newEndpoint(options, registryClient, clientOptions)
-	return &Renewer{options: options, logger: clientOptions.Logger, checkToken: registryClient.Check, exchange: endpoint.exchangeAssertion}, nil
+	return &Renewer{options: options, logger: clientOptions.Logger, checkToken: registryClient.Check, exchange: endpoint.exchangeAssertion}
 }
 
-func (o Options) checkFiles() error {
+// CheckFiles fails if IdentityFile is unusable, or if the directory of TokenFile is not writable.
+func (o Options) CheckFiles() error {
 	if _, err := readAssertion(o.IdentityFile); err != nil {
 		return err
 	}

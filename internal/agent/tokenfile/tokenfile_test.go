@@ -112,13 +112,13 @@ func TestOutageKeepsTheTokenAndBacksOff(t *testing.T) {
 
 func TestUnusableFilesAreRefused(t *testing.T) {
 	for _, identity := range []string{"", "secret", "a.b.secret\nd.e.f", "\xff\xfea\x00.\x00b\x00.\x00c\x00"} {
-		err := writeOptions(t, identity).checkFiles()
+		err := writeOptions(t, identity).CheckFiles()
 		require.ErrorContains(t, err, "expected one JWT")
 		require.NotContains(t, err.Error(), "secret")
 	}
 	options := writeOptions(t, "a.b.c")
-	require.NoError(t, options.checkFiles())
+	require.NoError(t, options.CheckFiles())
 	for _, options.TokenFile = range []string{options.IdentityFile, t.TempDir(), filepath.Join(t.TempDir(), "absent", "token")} {
-		require.ErrorContains(t, options.checkFiles(), "token_file="+options.TokenFile)
+		require.ErrorContains(t, options.CheckFiles(), "token_file="+options.TokenFile)
 	}
 }
