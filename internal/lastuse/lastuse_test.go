@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -115,6 +116,26 @@ func TestTrackingStartsAgainOnceAMajorityHasLostItsFiles(t *testing.T) {
 	f.disks[2] = nil
 	f.startStores(2)
 	require.Equal(t, f.now.Add(-startMargin), f.readUse(id).TrackedSince)
+}
+
+func TestUseThatAFullDiskLostIsUnknownAfterARestart(t *testing.T) {
+	f := newFixture(t)
+	id, fault := f.generateID(time.Hour), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})}
+	for storeID, disk := range f.disks {
+		f.disks[storeID] = errorfs.Wrap(disk, fault)
+	}
+	f.startStores(1, 2, 3)
+	fault.On()
+	f.useToken(id)
+	fault.Off()
+	f.now = f.now.Add(time.Hour / 2)
+	f.startStores(1, 2, 3)
+	require.Equal(t, Use{TrackedSince: f.now.Add(-startMargin)}, f.readUse(id))
 }
 
 func TestFileStaysBoundedUnderShortLivedTokens(t *testing.T) {

@@ -77,13 +77,19 @@ func (t *table) addRecords(encoded []byte) {
 	for offset := 0; offset < len(encoded); offset += recordSize {
 		t.addRecord(decodeRecord(encoded[offset:]))
 	}
-	if t.rewriteCountdown -= len(encoded) / recordSize; t.file == nil {
-		return
+	if t.rewriteCountdown -= len(encoded) / recordSize; t.file != nil {
+		// A vfs.File may change the buffer that it is given.
+		if _, err := t.file.Write(bytes.Clone(encoded)); err == nil {
+			return
+		}
 	}
-	// A vfs.File may change the buffer that it is given.
-	if _, err := t.file.Write(bytes.Clone(encoded)); err != nil {
-		t.closeFileLocked()
-	}
+	t.discardFileLocked()
+}
+
+// discardFileLocked removes a file that lacks some uses, so that a restart does not report their tokens as unused.
+func (t *table) discardFileLocked() {
+	t.closeFileLocked()
+	_, _ = t.fileSystem.Remove(t.path+".tmp"), t.fileSystem.Remove(t.path)
 }
 
 func (t *table) readUseTimes(encoded []byte) (useTimes []uint32) {
@@ -96,7 +102,7 @@ func (t *table) readUseTimes(encoded []byte) (useTimes []uint32) {
 }
 
 // rewriteIfDue drops the tokens that expired before the Unix second now, and replaces the file with one record for each other
-// token. If that fails, it removes the file, so that a restart does not take missing uses for none.
+// token.
 func (t *table) rewriteIfDue(now uint32) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -105,8 +111,7 @@ func (t *table) rewriteIfDue(now uint32) error {
 	}
 	t.closeFileLocked()
 	if err := t.rewriteLocked(now); err != nil {
-		t.closeFileLocked()
-		_, _ = t.fileSystem.Remove(t.path+".tmp"), t.fileSystem.Remove(t.path)
+		t.discardFileLocked()
 		return fmt.Errorf("rewrite path=%s: %w", t.path, err)
 	}
 	t.rewriteCountdown = max(len(t.uses), minRewriteCount)
