@@ -37,6 +37,7 @@ var undatedPrefixActions = map[string]tessalyv1.UndatedPrefixAction{
 // acceptOptions are the flags of `recovery accept`.
 type acceptOptions struct {
 	missingSince                      time.Time
+	mergeTimeout                      time.Duration
 	withoutVault, allowsMissingCopies bool
 	undatedPrefixes                   tessalyv1.UndatedPrefixAction
 }
@@ -53,7 +54,8 @@ recovered shard serves, and is refused if one may lack writes from before TIME.
 
 It also needs the revocations of every reachable store, every other shard and every vault copy. With
 --allow-missing-copies, an unreachable shard or copy sends its own when it returns, as an unreachable store does.
-If the vault took no part in the recovery and both profiles are given, the command opens the vault's epoch.`,
+If the vault took no part in the recovery and both profiles are given, the command opens the vault's epoch.
+Without --timeout, merging the revocations may take up to 5m.`,
 		Example: `  tessaly recovery accept --missing-since 2027-01-07T14:30:00Z`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -62,6 +64,9 @@ If the vault took no part in the recovery and both profiles are given, the comma
 			}
 			if options.undatedPrefixes = undatedPrefixActions[undatedText]; options.undatedPrefixes == 0 && undatedText != "" {
 				return newUsageError("--undated-prefixes=%q, expected revoke or skip", undatedText)
+			}
+			if options.mergeTimeout = client.MaxRequestTimeout; command.Flags().Changed("timeout") {
+				options.mergeTimeout = app.timeout
 			}
 			return app.callRecovery(func(recovery tessalyv1.RecoveryServiceClient) error {
 				return runRecoveryAccept(command.Context(), app, recovery, options)
@@ -107,19 +112,30 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 			return fmt.Errorf("the quarantine continues: %w", err)
 		}
 	}
-	accepted, err := recovery.AcceptLoss(ctx, request)
+	accepted, err := acceptLoss(ctx, *app, request, options.mergeTimeout)
 	// A copy that has just started may not have reached the leaders yet.
 	retryTimeout := min(app.timeout, copyContactTimeout)
 	if usesVault {
 		retryTimeout = app.timeout
 	}
 	for start := time.Now(); client.ReasonOf(err) == client.ReasonFailedPrecondition && time.Since(start) < retryTimeout && wakeup.Sleep(ctx, recoveryPollInterval); {
-		accepted, err = recovery.AcceptLoss(ctx, request)
+		accepted, err = acceptLoss(ctx, *app, request, options.mergeTimeout)
 	}
 	if err != nil {
 		return withExitCode(getExitCode(err), errors.New(acceptFlagNames.Replace(formatError(err))))
 	}
 	return app.printRecovery(accepted.Shards)
+}
+
+// acceptLoss has its own timeout, because the call merges every recent revocation by prefix or SHA-256 into each shard.
+func acceptLoss(ctx context.Context, app application, request *tessalyv1.AcceptLossRequest, timeout time.Duration,
+) (accepted *tessalyv1.RecoveryStatus, err error) {
+	app.timeout = timeout
+	err = app.callRecovery(func(recovery tessalyv1.RecoveryServiceClient) error {
+		accepted, err = recovery.AcceptLoss(ctx, request)
+		return err
+	})
+	return accepted, err
 }
 
 // listRecoveredTogether returns the shards that are in one of epochs, by number. The quarantine of some may have ended by itself.

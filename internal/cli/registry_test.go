@@ -45,7 +45,8 @@ type mockRegistry struct {
 	checkAnswer *tessalyv1.CheckResponse
 	lastToken   string
 	// listsNoDocuments stands for an earlier release.
-	listsNoDocuments bool
+	listsNoDocuments  bool
+	acceptanceTimeout time.Duration
 }
 
 func startMockRegistry(t *testing.T) *mockRegistry {
@@ -55,6 +56,7 @@ func startMockRegistry(t *testing.T) *mockRegistry {
 	server := grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.PublicServerConfig())), grpc.ChainUnaryInterceptor(mock.interceptCall))
 	tessalyv1.RegisterRegistryServiceServer(server, callstreamtest.Registry{Intercept: mock.interceptCall})
 	tessalyv1.RegisterCheckServiceServer(server, mock)
+	tessalyv1.RegisterRecoveryServiceServer(server, tessalyv1.UnimplementedRecoveryServiceServer{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
@@ -73,7 +75,7 @@ func (m *mockRegistry) runLocked(run func()) {
 	run()
 }
 
-func (m *mockRegistry) interceptCall(_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+func (m *mockRegistry) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch request := request.(type) {
@@ -83,6 +85,8 @@ func (m *mockRegistry) interceptCall(_ context.Context, request any, _ *grpc.Una
 			response.Results = append(response.Results, m.createAccount(operation.GetCreateAccount()))
 		}
 		return response, nil
+	case *tessalyv1.GetRecoveryRequest, *tessalyv1.AcceptLossRequest:
+		return m.answerRecovery(ctx, request), nil
 	case *tessalyv1.GetTokenRequest:
 		return &tessalyv1.Token{CreateTime: timestamppb.Now()}, m.getTokenErr
 	case *tessalyv1.GetAccountRequest:

@@ -8,6 +8,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
@@ -17,6 +20,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store"
 )
+
+// maxConcurrentMerges bounds the shards that receive the shared revocations at once. Each takes a copy of their map.
+const maxConcurrentMerges = 12
 
 // sharedRevocation is a row of registry.ScanSharedRevocations.
 type sharedRevocation struct {
@@ -69,35 +75,62 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 		after, _ := registry.GetSharedLossInterval(recovery)
 		recoveries[shard], afterTime = recovery, min(afterTime, after)
 	}
+	dated, undated, err := m.collectSharedRevocations(ctx, stores, epochs, afterTime)
+	if err != nil {
+		return err
+	}
+	selected := map[uint32]sharedRevocations{}
+	for _, shard := range shards {
+		if selected[shard], err = undated.selectRevocations(recoveries[shard], request.GetUndatedPrefixes()); err != nil {
+			return fmt.Errorf("shard=%d: %w", shard, err)
+		}
+	}
+	sends, ctx := errgroup.WithContext(ctx)
+	sends.SetLimit(maxConcurrentMerges)
+	for _, shard := range shards {
+		sends.Go(func() error {
+			rows := maps.Clone(selected[shard])
+			maps.Copy(rows, dated)
+			after, _ := registry.GetSharedLossInterval(recoveries[shard])
+			if err := m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, rows); err != nil {
+				return fmt.Errorf("shard=%d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return sends.Wait()
+}
+
+// collectSharedRevocations reads the rows after afterTime from all of stores concurrently.
+func (m *Manager) collectSharedRevocations(ctx context.Context, stores inventory, epochs map[uint32]uint64, afterTime int64,
+) (sharedRevocations, *undatedPrefixes, error) {
 	dated, undated := sharedRevocations{}, newUndatedPrefixes(m.options.Topology.Get().GetShardCount(), epochs)
+	var mutex sync.Mutex
+	addRow := func(row *logentry.Row) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if undated.tryAddRow(row) {
+			return nil
+		}
+		return dated.addRow(row)
+	}
+	reads, ctx := errgroup.WithContext(ctx)
 	for _, answer := range stores {
 		// Another store answers to the name of one that is no member.
 		if _, isMember := m.options.Topology.NodeByStoreID(answer.Node.GetStoreId()); !isMember {
 			continue
 		}
-		addRow := func(row *logentry.Row) error {
-			if undated.tryAddRow(row) {
-				return nil
+		reads.Go(func() error {
+			if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, addRow); err != nil {
+				return fmt.Errorf("store %q: %w", answer.Node.GetName(), err)
 			}
-			return dated.addRow(row)
-		}
-		if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, addRow); err != nil {
-			return fmt.Errorf("store %q: %w", answer.Node.GetName(), err)
-		}
-		undated.recordStore(answer)
+			mutex.Lock()
+			defer mutex.Unlock()
+			undated.recordStore(answer)
+			return nil
+		})
 	}
-	for _, shard := range shards {
-		rows, err := undated.selectRevocations(recoveries[shard], request.GetUndatedPrefixes())
-		if err == nil {
-			maps.Copy(rows, dated)
-			after, _ := registry.GetSharedLossInterval(recoveries[shard])
-			err = m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, rows)
-		}
-		if err != nil {
-			return fmt.Errorf("shard=%d: %w", shard, err)
-		}
-	}
-	return nil
+	return dated, undated, reads.Wait()
 }
 
 // readSharedRevocations passes a store's rows to addRow.
