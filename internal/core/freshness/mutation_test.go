@@ -86,6 +86,9 @@ var mutants = []mutant{
 	{"rule 19, longer log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastIndex = s.answered.LastIndex; return s.isAnswered &&"},
 	{"rule 19, replaced log not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.LastTerm = s.answered.LastTerm; return s.isAnswered &&"},
 	{"rule 19, release not reported", "standingprobe.go", "{ return s.isAnswered &&", "{ state.ReleasedFloor = s.answered.ReleasedFloor; return s.isAnswered &&"},
+	{"rule 20, floor omits a promise", "leader.go", "l.released, l.promised)", "l.released)"},
+	{"rule 20, promise during a lease", "leader.go", "if len(l.roster.Holders) > 0 {", "if false {"},
+	{"rule 20, promise releases an uncommitted entry", "leader.go", "l.promised = max(l.promised, sequence)", "l.released = max(l.released, sequence)"},
 }
 
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires

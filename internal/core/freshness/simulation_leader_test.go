@@ -27,7 +27,11 @@ type simulatedLeader struct {
 	sent map[*simulatedGateway]uint64
 }
 
-type pendingWrite struct{ sequence, revealedAtStart uint64 }
+type pendingWrite struct {
+	sequence, revealedAtStart uint64
+	// isPromised lets a witness reveal the write at its commit, before the leader knows of that (rule 20).
+	isPromised bool
+}
 
 func (w *simulator) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
 
@@ -120,7 +124,8 @@ func (l *simulatedLeader) proposeWrite() {
 		return
 	}
 	sequence := uint64(len(l.log))
-	l.unacknowledged = append(l.unacknowledged, pendingWrite{sequence, l.simulator.history.revealed})
+	isPromised := l.simulator.hasCommitOffers && l.protocol.Promise(sequence)
+	l.unacknowledged = append(l.unacknowledged, pendingWrite{sequence, l.simulator.history.revealed, isPromised})
 	l.propose(logEntry{changes: []change{{row: l.simulator.random.IntN(len(table{})), version: sequence}}})
 }
 
@@ -147,6 +152,11 @@ func (l *simulatedLeader) commitOldest() {
 	w.history.entries = append(w.history.entries, l.log[l.committedCount])
 	l.committedCount++
 	w.replicateToMajority(l, l.committedCount)
+	for _, write := range l.unacknowledged {
+		if write.isPromised && write.sequence == w.history.lastSequence() {
+			w.finishOperation("offered write", write.revealedAtStart, write.sequence, write.sequence)
+		}
+	}
 	w.schedule(w.drawDelay(), func() {
 		if l.protocol == nil {
 			return

@@ -101,7 +101,7 @@ type simulator struct {
 
 	// The seed selects these, so that different runs stress different rules.
 	lossRate, delayRate, reconnectRate float64
-	hasLateGrants                      bool
+	hasLateGrants, hasCommitOffers     bool
 	// callersHaveClocks is false if send times prove nothing. A gateway's clocks then never both stop.
 	callersHaveClocks bool
 	leaseDurations    []time.Duration
@@ -116,7 +116,8 @@ type simulator struct {
 }
 
 func newSimulator(seed uint64) *simulator {
-	w := &simulator{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory(), hasLateGrants: seed%8 == 0}
+	w := &simulator{random: rand.New(rand.NewPCG(seed, 0)), history: newHistory()}
+	w.hasLateGrants, w.hasCommitOffers = seed%8 == 0, seed%8 == 4
 	w.lossRate, w.delayRate = pickOne(w, 0, 0.01, 0.1), pickOne(w, 0, 0.01, 0.1)
 	w.reconnectRate = pickOne(w, 0, 0, 0.02)
 	w.callersHaveClocks = pickOne(w, true, false)
