@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -48,7 +49,9 @@ func buildSimulator(t *testing.T, patches ...sandbox.Patch) simulator {
 	overlay, err := sandbox.WriteOverlay(directory, strings.TrimSpace(string(goRoot)), patches)
 	require.NoError(t, err)
 	path := filepath.Join(directory, "simulator")
-	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", path, "-overlay", overlay, "-tags", "simulation", "-vet=off", "-ldflags=-s", ".")
+	// With -trimpath, the program does not depend on the path of the checkout.
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", path, "-overlay", overlay, "-tags", "simulation",
+		"-trimpath", "-vet=off", "-ldflags=-s", ".")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -68,8 +71,9 @@ func (o outcome) String() string {
 }
 
 func (s simulator) runSeed(ctx context.Context, seed uint64, faults string, isVerbose bool) outcome {
-	directory, err := os.MkdirTemp(memoryDirectory, "tessaly-simulation")
-	if err != nil {
+	// Messages may contain the path, so its length is constant, unlike that of os.MkdirTemp.
+	directory := filepath.Join(memoryDirectory, "tessaly-simulation-"+rand.Text())
+	if err := os.Mkdir(directory, 0o700); err != nil {
 		return outcome{seed, faults, err.Error(), err}
 	}
 	defer func() { _ = os.RemoveAll(directory) }()

@@ -71,6 +71,20 @@ var standardLibraryPatches = []Patch{
 		"if trap == SYS_CLOCK_GETTIME && a1 != 0 && simulationReadClock(a2) { return 0, 0, 0 }"),
 	{"syscall/syscall_linux.go", "", "func simulationReadClock(result uintptr) bool"},
 
+	// Nothing describes the real machine. Even the length of such a value in a message changes the schedule.
+	insertAfter("os/file.go", "func ReadFile(name string) ([]byte, error) {", "if text, isFixed := simulationFiles[name]; isFixed { return []byte(text), nil }"),
+	insertAfter("os/file.go", "func OpenFile(name string, flag int, perm FileMode) (*File, error) {",
+		`if len(name) > 5 && (name[:6] == "/proc/" || name[:5] == "/sys/") { return nil, ErrNotExist }`),
+	{"os/file.go", "", `var simulationFiles = map[string]string{
+		"/proc/meminfo": "MemTotal: 16777216 kB\n", "/proc/sys/kernel/random/boot_id": "5f0c7a9e-3b1d-4c62-8e47-a1d2b3c4e5f6\n"}`},
+	insertAfter("os/sys.go", "func Hostname() (name string, err error) {", `if true { return "simulation", nil }`),
+	insertAfter("syscall/syscall_linux.go", "func Getrlimit(resource int, rlim *Rlimit) (err error) {",
+		"if resource == RLIMIT_NOFILE { *rlim = Rlimit{Cur: 1 << 16, Max: 1 << 16}; return nil }"),
+	insertAfter("syscall/syscall_linux.go", "func RawSyscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
+		"if trap == SYS_GETRUSAGE { return 0, 0, ENOSYS };"),
+	{"runtime/debug.go", "return int(numCPUStartup)", "return 1"},
+	{"runtime/proc.go", "sched.timeToRun.record(gp.runnableTime)", ""},
+
 	// No socket is opened, and no thread waits for one or for a kernel timer or a pipe.
 	insertAfter("syscall/syscall_linux.go", "func RawSyscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
 		"if trap == SYS_EPOLL_CREATE1 || trap == SYS_TIMERFD_CREATE || trap == SYS_PIPE2 { return 0, 0, ENOSYS };"),

@@ -20,7 +20,7 @@ import (
 )
 
 // Environment holds the variables that Run requires. The post-quantum key exchange would double the cost of a handshake.
-var Environment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1,tlsmlkem=0"}
+var Environment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1,tlsmlkem=0", "TZ=UTC"}
 
 var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
