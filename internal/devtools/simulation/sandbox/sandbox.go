@@ -67,6 +67,7 @@ func NewMachine(directory string) *Machine {
 		listeners: map[uint16]*listener{}, links: map[*Machine]*Link{}, routes: map[*Machine]*Machine{},
 	}
 	machines = append(machines, m)
+	countMachine()
 	return m
 }
 
@@ -164,6 +165,9 @@ func getProcessIndex() uint32
 
 //go:linkname setProcessIndex runtime.simulationSetProcess
 func setProcessIndex(index uint32)
+
+//go:linkname countMachine runtime.simulationCountMachine
+func countMachine()
 
 //go:linkname stepProcessClock runtime.simulationStepClock
 func stepProcessClock(index uint32, step int64)
