@@ -46,6 +46,7 @@ var faults = []fault{
 	{"reset", scopeMajority, (*run).resetConnections},
 	{"slow-disk", scopeMajority, (*run).slowDisk},
 	{"slow-apply", scopeMinority, (*run).delayApply},
+	{"slow-successor", scopeMinority, (*run).transferToSlowStore},
 	{"clock", scopeMinority, (*run).stepClock},
 	{"transfer", scopeMajority, (*run).transferLeadership},
 	{"drain", scopeSafety, (*run).drainStore},
@@ -277,13 +278,27 @@ func (r *run) slowDisk(target *server) func() {
 }
 
 func (r *run) delayApply(target *server) func() {
+	return r.delayApplyBy(target, pick([]time.Duration{50 * time.Millisecond, time.Second, time.Minute, time.Minute}))
+}
+
+// transferToSlowStore hands a shard to a store that cannot apply the log which it inherits.
+func (r *run) transferToSlowStore(target *server) func() {
+	successor, shard := pick(r.selectStores(target.Zone)), rand.Uint32N(r.shardCount)
+	end := r.delayApplyBy(successor, time.Minute)
+	time.Sleep(drawDuration(50*time.Millisecond, 400*time.Millisecond))
+	if leader := r.findLeader(shard); leader != nil {
+		r.transferShardTo(shard, leader, successor)
+	}
+	return end
+}
+
+func (r *run) delayApplyBy(target *server, delay time.Duration) func() {
 	setDelay := func(delay time.Duration) {
 		r.callTestingService(target, func(ctx context.Context, service nodepb.TestingServiceClient) error {
 			_, err := service.SetFaults(ctx, &nodepb.SetFaultsRequest{ApplyDelay: new(int64(delay))})
 			return err
 		})
 	}
-	delay := pick([]time.Duration{50 * time.Millisecond, time.Second, time.Minute, time.Minute})
 	r.logger.Info("delaying applies", "delay", delay)
 	setDelay(delay)
 	// The call could not reach a paused process, so it is repeated once all faults have ended.

@@ -235,7 +235,7 @@ var mutants = []mutant{
 		),
 	},
 	{
-		"store leads although it cannot apply", "slow-apply,restart", checker.Availability,
+		"store leads although it cannot apply", "slow-successor", checker.Availability,
 		slices.Concat(
 			replace("store/store.go", "s.MeasureApplyLag() > maxApplyLag", "false"),
 			replace("raft/multiraft/election.go", "isBlocker && blocker.IsBlocked()", "isBlocker && blocker == nil"),

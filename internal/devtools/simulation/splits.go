@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -67,7 +68,13 @@ func (r *run) forgetAcknowledgement(s split) bool {
 	defer cutLinks(listLinksBetween([]*server{s.pivot}, append(s.far, s.shared)))()
 	reachPivot()
 	time.Sleep(3 * slowElectionTimeout)
-	return true
+	// A shard that has stopped would otherwise fail the run only after recoveryBound, which can exceed the allocation limit.
+	return r.recordWait(history.AwaitRecovery, recoveryBound, func(context.Context) error {
+		if r.hasProblem("committed writes that the stores lack") {
+			return errors.New("a node knows of committed writes that the stores lack")
+		}
+		return nil
+	})
 }
 
 // forgetVote lets the shared store vote twice in one term. The first candidate then receives the pivot's vote.
