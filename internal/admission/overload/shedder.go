@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// An overload begins once checks have been older than standingAge for a whole interval, which no pause or burst causes.
+	// An overload begins once checks have been older than standingAge for a whole interval, which no short pause or burst causes.
 	standingAge = 250 * time.Millisecond
 	interval    = 100 * time.Millisecond
 	// During an overload, checks older than targetAge are refused. It ends after recoveryTime without one.
