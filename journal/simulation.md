@@ -101,6 +101,39 @@ With only that change, the seed at 3420516 has the same log up to that point, an
 
 A disk may be rolled back during another store's verification again. Nothing may be lost then; the operator runs `trust-disk` only if a voter reports that it waits for the removed entries.
 
+## A replay was exact only on one machine
+
+`TestReplayIsExact` runs a seed twice on one machine, so it cannot see a dependence on that machine. `strace` of one seed at a9729022 showed
+reads of the boot ID, `/proc/meminfo`, the control group's limits, `/proc/self/stat`, the host name and the limit on open files. The pacing
+controller also read the runtime's real scheduling latency. I changed one value at a time and compared the history's digest.
+
+| Changed value | Seeds with another history |
+|---|---|
+| Memory limit, from 125 GiB to 16 GiB | 4 of 12 |
+| Boot ID | 1 of 12 |
+| Resident size, times 128 | 0 of 12 |
+| Scheduling latency, inflated | 0 of 12 |
+| Limit on open files, from 20,000 to 1,024, and one core instead of three | 0 of 4 |
+
+The first two travel in messages: the index limit as a varint, the boot ID in a Huffman-coded header. I assume that their lengths move
+the boundaries of reads, and did not trace that. So a suite that had passed could draw other schedules after a mere reboot. The overlay
+now fixes or hides all of these values, the program is built with `-trimpath`, and the run's directory has a name of constant length.
+
+That mattered because 3 of 400 new seeds (7000056, 7000080, 7000248) ended at the allocation limit. At that rate, 40 newly drawn
+seeds fail one time in four. All three had 10 or 12 nodes and ran for over 40 s. I suspected a loop like those of the mutants, but the heap
+of the first two grew steadily, by about 50 MB/s beyond the processes' allowance, and all three passed with a larger limit. The limit dated from
+clusters of three to six nodes. It now grows with the machines.
+
+## The two slowest mutants
+
+| Mutant | Why it was slow | Change | Seeds that detect it |
+|---|---|---|---|
+| A superseded acknowledgement counts | Nearly every seed lost writes and stopped a shard, but then reached the allocation limit, after 18 s of CPU, in its wait for a recovery | The sequence fails as soon as a node reports lost writes | From 0 of 11 to 8 of 9 |
+| A store leads although it cannot apply | That store had to win an election by chance | The fault `slow-successor` hands it a shard | From 2 of 14 to 9 of 9 |
+
+For the first, ending the run early and requiring a wrong answer detected only 1 of 9, since the gateways stop the shard first. For the second,
+`slow-apply` alone detected 0 of 14, and with `transfer` 2 of 24. Without the mutant, 30 of 30 seeds of `slow-successor` pass.
+
 ## The catalog of faults
 
 A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes about 10 s of virtual time.
@@ -111,7 +144,7 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | `reboot`, `power-cycle` | A machine or zone, or every machine, loses power and some of its unsynced writes |
 | `partition`, `store-partition`, `one-way`, `partial-partition` | A node or zone is cut off: from all, from the stores only, in one direction, or on random links |
 | `delay`, `stall`, `reset` | Links slow down; single connections stop for a while, or are reset |
-| `slow-disk`, `slow-apply`, `clock` | Slow fsyncs; slow applies; a stepped wall clock |
+| `slow-disk`, `slow-apply`, `slow-successor`, `clock` | Slow fsyncs; slow applies; a shard is handed to a store that applies nothing; a stepped wall clock |
 | `transfer`, `cut-transfers`, `returning-leaders`, `failovers` | A leader hands over; all do while a lease holder is cut off; they move away and back while writes to them are held; several leaders in a row are deposed with uncommitted entries |
 | `drain`, `rejoin`, `empty-disk` | Replicas move; a store is also removed and added again; a disk is replaced |
 | `drain-power-loss`, `slow-snapshot` | Every machine loses power as drains finish; a disk is replaced, with snapshots that outlast the retained log if the fault is named |
