@@ -59,6 +59,7 @@ var faults = []fault{
 	{"sealed-first-host", scopeSafety, (*run).reuseSealOnFirstHost},
 	{"sealed-backup", scopeSafety, (*run).reuseSealAfterBackup},
 	{"power-cycle", scopeSafety, (*run).cutAllPower},
+	{"unsynced-power-cycle", scopeSafety, (*run).cutPowerDuringSyncs},
 	{"cut-transfers", scopeSafety, (*run).transferDuringCuts},
 	{"returning-leaders", scopeSafety, (*run).returnLeaders},
 	{"failovers", scopeSafety, (*run).deposeLeaders},

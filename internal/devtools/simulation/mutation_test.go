@@ -216,7 +216,7 @@ var mutants = []mutant{
 		replace("core/freshness/leader.go", "len(l.roster.Holders) > 0 {\n\t\treturn false", "false {\n\t\treturn false"),
 	},
 	{
-		"an offer needs no acknowledgement", "failovers,slow-disk,power-cycle,stall", checker.Revocation,
+		"an offer needs no acknowledgement", "unsynced-power-cycle", checker.Revocation,
 		replace("raft/multiraft/commitoffer.go", "!a.tryFinish(added) && len(a.waiters) < maxAcknowledgementWaiters {\n\t\ta.waiters = append(a.waiters, added)", "true {\n\t\tadded.notify()"),
 	},
 	{

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/devtools/simulation/sandbox"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
 
@@ -387,6 +388,21 @@ func (r *run) cutAllPower(target *server) func() {
 	}
 	defer heal()
 	return r.reboot(r.servers)
+}
+
+// cutPowerDuringSyncs reboots every machine while the stores have many entries that no fsync has covered.
+func (r *run) cutPowerDuringSyncs(*server) func() {
+	// The cluster may be returning from the same fault.
+	pauseForWrites()
+	for _, slowed := range r.servers {
+		slowed.Disk.SyncLatency = time.Second
+	}
+	time.Sleep(drawDuration(200*time.Millisecond, time.Second))
+	restart := r.reboot(r.servers)
+	for _, slowed := range r.servers {
+		slowed.Disk.SyncLatency = sandbox.DefaultSyncLatency
+	}
+	return restart
 }
 
 // transferDuringCuts moves the leaders while a gateway is cut off with running leases, which the new leaders must assume. Each
