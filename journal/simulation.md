@@ -124,12 +124,13 @@ seeds fail one time in four. All three had 10 or 12 nodes and ran for over 40 s.
 of the first two grew steadily, by about 50 MB/s beyond the processes' allowance, and all three passed with a larger limit. The limit dated from
 clusters of three to six nodes. It now grows with the machines.
 
-## The two slowest mutants
+## The three slowest mutants
 
 | Mutant | Why it was slow | Change | Seeds that detect it |
 |---|---|---|---|
 | A superseded acknowledgement counts | Nearly every seed lost writes and stopped a shard, but then reached the allocation limit, after 18 s of CPU, in its wait for a recovery | The sequence fails as soon as a node reports lost writes | From 0 of 11 to 8 of 9 |
 | A store leads although it cannot apply | That store had to win an election by chance | The fault `slow-successor` hands it a shard | From 2 of 14 to 9 of 9 |
+| An offer needs no acknowledgement | Power had to fail between a revocation's offer and its fsync. At that rate, the search of 300 seeds could miss it after any change of the code | The fault `unsynced-power-cycle` slows every fsync first | From 1 of 169 to 11 of 21 |
 
 For the first, ending the run early and requiring a wrong answer detected only 1 of 9, since the gateways stop the shard first. For the second,
 `slow-apply` alone detected 0 of 14, and with `transfer` 2 of 24. Without the mutant, 30 of 30 seeds of `slow-successor` pass.
@@ -141,7 +142,7 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | Faults | Effect |
 |---|---|
 | `kill`, `restart`, `pause`, `freeze` | SIGKILL, SIGTERM or SIGSTOP; a pause that also stops the machine's clocks and timers |
-| `reboot`, `power-cycle` | A machine or zone, or every machine, loses power and some of its unsynced writes |
+| `reboot`, `power-cycle`, `unsynced-power-cycle` | A machine or zone, or every machine, loses power and some of its unsynced writes; the last does so during slow fsyncs |
 | `partition`, `store-partition`, `one-way`, `partial-partition` | A node or zone is cut off: from all, from the stores only, in one direction, or on random links |
 | `delay`, `stall`, `reset` | Links slow down; single connections stop for a while, or are reset |
 | `slow-disk`, `slow-apply`, `slow-successor`, `clock` | Slow fsyncs; slow applies; a shard is handed to a store that applies nothing; a stepped wall clock |
