@@ -24,7 +24,8 @@ import (
 
 const (
 	// seedTimeout is real time. A run that exceeds it has a goroutine that never blocks, and prints all stacks.
-	seedTimeout = 3 * time.Minute
+	// The longest runs take 30 s of CPU, and the mutants' searches can put several runs on each core.
+	seedTimeout = 10 * time.Minute
 	// memoryDirectory makes the fsync of a real file free. A store also accepts only such a runtime directory.
 	memoryDirectory = "/dev/shm"
 )
