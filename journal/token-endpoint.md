@@ -1,6 +1,6 @@
 # The token endpoint refuses from the index, and the leader decides
 
-The endpoint needs no other credential, so anyone can load it. These choices were made by reasoning: neither its throughput nor a flood has been measured.
+The endpoint needs no other credential, so anyone can load it. These choices were made by reasoning, before its throughput and a flood were [measured](../docs/performance.md).
 
 - **No proof of freshness precedes the write.** The leader checks the parent in the issuing entry, so a barrier would only add a round trip.
 - **A refusal needs one**, because the credential may be new. The refusals of 100 ms share a barrier, which also slows a caller in a loop.
@@ -24,3 +24,7 @@ An issuer that published `{"keys":null}`, which is Go's encoding of an empty set
 
 Keeping issuers' keys on a gateway's disk would let it restart during an issuer's outage. It was not built: a gateway that was down while a key was withdrawn would
 accept that key again, with no bound on its age. A refusal with 503 is the safer failure, and `--jwks-file` avoids it.
+
+A client secret's default of 90 days was refused under a lower `store.max_token_lifetime`. The gateway cannot shorten a secret that the client has generated, because the ID
+contains the expiry. So `ListEndpoints` now returns the limit, and the client asks for it before it issues a client secret without a TTL. A second attempt after the
+refusal would save that call, but would have to read the limit from an error message, and send other content under the same request ID.
