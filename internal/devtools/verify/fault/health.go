@@ -32,14 +32,20 @@ func FindLogMarker(log []byte) string {
 	return ""
 }
 
-// pollUntilSuccess repeats attempt until it succeeds, ctx ends or controlTimeout has passed, and returns its last error.
+// pollUntilSuccess repeats attempt until it succeeds or ctx ends, and returns its last error. Without a deadline in ctx, it
+// gives up after controlTimeout.
 func pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(controlTimeout); ; wakeup.Sleep(ctx, pollInterval) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, controlTimeout)
+		defer cancel()
+	}
+	for ; ; wakeup.Sleep(ctx, pollInterval) {
 		// The attempt outlives ctx, so that the last error describes the cluster and not the deadline.
 		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		err := attempt(attemptCtx)
 		cancel()
-		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
 	}
