@@ -29,6 +29,36 @@ The other 600 µs depend on how few writes share a round. At 300 writes/s, where
 A write needs nine of those socket writes: the forwarding, two appends, two acknowledgements, two releases, and two replies. A revocation's latency needs a round of its own, so fewer rounds are no option.
 The only large lever that was ever measured is [a single leading store](write-wake-ups.md#where-the-cpu-goes), at about a quarter. It was not built, because one failure would then stop every shard's writes.
 
+## Did a write become more expensive?
+
+At the standard load the benchmark reported 957 to 1,050 µs, against 763 to 867 for e4225d2, although the servers used fewer cores. That figure is a remainder: the measured period's CPU, less the cost of its
+checks in a period without writes. So work that checks and writes share is charged to the checks. Two other loads avoid the probes as shared work. These are three alternating runs of e4225d2 and a9729022 on 32 vCPUs,
+with `--dataset varied --tokens 200000 --warm-up 3s --duration 5s`:
+
+| Gateway and store CPU per write, µs | a9729022 | e4225d2 |
+|---|---|---|
+| Writes alone, with nothing subtracted: `bench write --check-rate 0` | 1,090; 1,074; 926 | 1,411; 1,263; 1,195 |
+| The standard load with `--path lease` | 1,034; 1,136; 1,205 | 927; 886; 797 |
+
+**The guess that the rise was only the attribution was half right.** Alone, a write costs 15 to 23% less than before. A write of e4225d2 needed a round of probes for its admin token, which at the standard load the checks had
+already paid for. With leases it needed none, and there a write costs 12 to 51% more now. That cause was not isolated. In a local profile with leases, probe rounds and their answers were at least 5% of the samples.
+
+The benchmark's own profiles (`--profile-dir`) of the three nodes at the standard load, from one run on a busy host, had 8.1 cores. One percent is about 14 µs per write. The rows overlap.
+
+| Part | Share | Could be removed |
+|---|---|---|
+| The event loop: checks, rounds and answers to probes | 32% | Under 2%, by the last two rows |
+| The links' readers, with Raft and the rounds of evaluation | 30% | |
+| System calls | 25% | Only with fewer rounds, which revocations would wait for |
+| The scheduler; allocation | 6.7%; 6.3% | |
+| Reads of Pebble | 4.6% | About 1%, the request IDs |
+| The log; applying; compression | 3.7%; 3.3%; 3.2% | |
+| The boot-time clock; `timerfd_settime` | 2.3%; 1.5% | 0.8% is one reading per check, for the age of the topology |
+| Decoding and hashing proposals | 2.6% | 1.1% repeats at the commit what a probe has done |
+
+In a local profile, neither the collector, logging nor the metrics reached 2%. Together the removable parts are about 3% of the CPU, which is the range of three runs of one binary, and two of them are in
+the commit and freshness code. None was built.
+
 ## Changes
 
 **Rows of any usual size are cached.** A count of the leader's reads found 2.5 per write: 1.1 of markers, 0.5 of accounts, 0.4 of tokens and 0.4 of request IDs. The cache had slots of 189 bytes, and
