@@ -45,7 +45,9 @@ func LoadProfile(path string) (Options, error) {
 			return Options{}, fmt.Errorf("load profile %s: %w", path, err)
 		}
 	}
-	options := Options{Zone: profile.Zone, TLS: source.tls, AdminToken: source.adminToken, source: source}
+	options := Options{
+		Zone: profile.Zone, DiscoverEndpoints: profile.DiscoverEndpoints, TLS: source.tls, AdminToken: source.adminToken, source: source,
+	}
 	for _, endpoint := range profile.Endpoints {
 		options.Endpoints = append(options.Endpoints, Endpoint(endpoint))
 	}

@@ -18,6 +18,8 @@ type Profile struct {
 	KeyFile         string     `toml:"key_file,omitempty" config:"path"`
 	TokenFile       string     `toml:"token_file,omitempty" config:"path"`
 	Endpoints       []Endpoint `toml:"endpoints"`
+	// DiscoverEndpoints adds the gateways that the cluster lists.
+	DiscoverEndpoints bool `toml:"discover_endpoints,omitempty"`
 }
 
 // Endpoint is the gRPC address of one server.
