@@ -28,3 +28,8 @@ accept that key again, with no bound on its age. A refusal with 503 is the safer
 A client secret's default of 90 days was refused under a lower `store.max_token_lifetime`. The gateway cannot shorten a secret that the client has generated, because the ID
 contains the expiry. So `ListEndpoints` now returns the limit, and the client asks for it before it issues a client secret without a TTL. A second attempt after the
 refusal would save that call, but would have to read the limit from an error message, and send other content under the same request ID.
+
+## Renewals under load
+
+One run on real processes, on four shared cores: an agent kept a token file fresh under a rule with a lifetime of 6 s, for 66 s. 32 callers read the file for each request to a service behind the Go middleware,
+while four writers committed 24,699 issuances. All 332,359 requests were admitted, with 25 different tokens. The test suite does not assert this, because an election on a busy machine may fail a request.
