@@ -18,13 +18,13 @@ const (
 	// maxFreeBatchCount bounds the batches that a stream keeps for reuse.
 	maxFreeBatchCount = 256
 	// While a batch is unanswered, the next follows after the gateway's latency over batchesPerLatency, but at least
-	// minBatchSpacing and at most holdTimeout. A message costs both sides as much CPU as about ten checks.
+	// minBatchSpacing and at most maxBatchDelay. A message costs both sides as much CPU as about ten checks.
 	batchesPerLatency = 8
 	minBatchSpacing   = 150 * time.Microsecond
-	// At a rate below minChecksPerSpacing no check is held: it would share a message with few others, and often wait for holdTimeout.
+	// At a rate below minChecksPerSpacing no check is delayed: it would share a message with few others, and often wait for maxBatchDelay.
 	minChecksPerSpacing = 2
-	// holdTimeout sends a held batch if neither a further check nor an answer does.
-	holdTimeout = time.Millisecond
+	// maxBatchDelay sends a delayed batch if neither a further check nor an answer does.
+	maxBatchDelay = time.Millisecond
 )
 
 // checkBatch holds the checks of one request message until each has been answered or moved.
@@ -69,9 +69,9 @@ type checkStream struct {
 	dueEndID         uint64
 	lastDueTime      time.Duration
 	isAwaitingAnswer bool
-	// holdTimer is left running when a held batch is sent, which is cheaper than moving it.
-	holdTimer          *time.Timer
-	isHoldTimerRunning bool
+	// delayTimer is left running when a delayed batch is sent, which is cheaper than moving it.
+	delayTimer          *time.Timer
+	isDelayTimerRunning bool
 	// hedgeTime is when hedgeTimer is due, or zero while it is not running.
 	hedgeTimer       *time.Timer
 	hedgeTime        time.Duration
@@ -85,7 +85,7 @@ func newCheckStream(g *gateway) *checkStream {
 		openSignal: make(chan struct{}, 1),
 		batches:    make(map[uint64]*checkBatch),
 	}
-	s.holdTimer = time.AfterFunc(holdTimeout, s.endHold)
+	s.delayTimer = time.AfterFunc(maxBatchDelay, s.endDelay)
 	s.hedgeTimer = time.AfterFunc(time.Hour, s.handleHedgeTimer)
 	s.hedgeTimer.Stop()
 	return s
@@ -113,19 +113,19 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 	if isFull {
 		s.closeOpenBatch()
 	}
-	if isFull || !s.isAwaitingAnswer || !s.shouldHoldBatch(now) {
+	if isFull || !s.isAwaitingAnswer || !s.shouldDelayBatch(now) {
 		s.markBatchesDue(now)
-	} else if batch.id >= s.dueEndID && !s.isHoldTimerRunning {
-		s.isHoldTimerRunning = true
-		s.holdTimer.Reset(holdTimeout)
+	} else if batch.id >= s.dueEndID && !s.isDelayTimerRunning {
+		s.isDelayTimerRunning = true
+		s.delayTimer.Reset(maxBatchDelay)
 	}
 	s.sendAndUnlock()
 }
 
-// shouldHoldBatch reports whether the open batch waits for further checks. It requires s.mutex.
-func (s *checkStream) shouldHoldBatch(now time.Duration) bool {
+// shouldDelayBatch reports whether the open batch waits for further checks. It requires s.mutex.
+func (s *checkStream) shouldDelayBatch(now time.Duration) bool {
 	latency := s.gateway.checkLatency.load()
-	spacing := min(max(latency/batchesPerLatency, minBatchSpacing), holdTimeout)
+	spacing := min(max(latency/batchesPerLatency, minBatchSpacing), maxBatchDelay)
 	// The rate of checks is the unanswered count over the latency.
 	isRateSufficient := time.Duration(s.unansweredCount.Load())*spacing >= minChecksPerSpacing*latency
 	return isRateSufficient && now-s.lastDueTime < spacing
@@ -138,10 +138,10 @@ func (s *checkStream) markBatchesDue(now time.Duration) {
 	}
 }
 
-func (s *checkStream) endHold() {
+func (s *checkStream) endDelay() {
 	s.mutex.Lock()
 	defer s.sendAndUnlock()
-	s.isHoldTimerRunning = false
+	s.isDelayTimerRunning = false
 	s.markBatchesDue(s.client.readElapsed())
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** The wait grows by 25 ms with each held attempt, up to 250 ms, which makes 25 attempts. Other retries keep their interval.
 
-**Test.** `TestOnlyAHeldIssuanceIsRepeatedWithABackoff`.
+**Test.** `TestOnlyAPausedIssuanceIsRepeatedWithABackoff`.
 
 **Cost.** After a long hold, an issuance resumes up to 250 ms late.

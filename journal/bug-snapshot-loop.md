@@ -12,6 +12,6 @@ A gateway's load had the same flaw, by a reading of the code. Its source now hol
 
 **Other options.** A larger factor only moves the limit.
 
-**Tests.** `TestLogIsHeldForASlowSnapshotUnlessSpaceIsLow`, and `TestLogIsHeldForAReader` for the mechanism of a gateway's load. Without the fix, the simulation's fault `slow-snapshot` failed 11 of 16 seeds.
+**Tests.** `TestLogIsPinnedForASlowSnapshotUnlessSpaceIsLow`, and `TestLogIsPinnedForAReader` for the mechanism of a gateway's load. Without the fix, the simulation's fault `slow-snapshot` failed 11 of 16 seeds.
 
 **Cost.** The leader's log grows by everything that is written during a snapshot. A follower cannot catch up if that exceeds the free space.

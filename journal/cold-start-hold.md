@@ -27,7 +27,7 @@ grant requests without answering them, so a gateway that has outlived the stores
 unanswered, so only its first writes succeed, and two tests that wrote into a fork hung. I kept that, since the recovery may discard such writes. Those
 tests now roll back while the vault is stopped.
 
-**Tests.** `TestColdStartIsHeldUntilEveryCopyHasCompared` includes leases and a change of leader. `TestColdStartTestDetectsRemovedRules` requires it
+**Tests.** `TestColdStartWaitsUntilEveryCopyHasCompared` includes leases and a change of leader. `TestColdStartTestDetectsRemovedRules` requires it
 to fail for each of eight mutants.
 
 **Cost.** Seconds from the last `dev start` to the first valid check through a1, in three runs each. Both releases ran side by side on three shared

@@ -20,7 +20,7 @@ simulation already rejected two leaderships of one term, but its random schedule
 | Option | Verdict |
 |---|---|
 | Hold the vote responses until the candidate's term is durable | Its fsync would overlap with the voters'. But a vote for the longer, unsynced log could still reach the restarted process, in its second campaign for that term. Not built. |
-| Hold the vote requests | Chosen (`holdVoteRequests`). It is the order that synchronous storage writes give. |
+| Hold the vote requests | Chosen (`deferVoteRequests`). It is the order that synchronous storage writes give. |
 
 An election or a transfer now takes one more fsync, which was not measured; checks and writes take none. `electionSyncCount`
 rose from 3 to 4. `TestCandidateRequestsVotesOnlyOnceItsTermIsDurable` failed in 3 of 3 runs before the change, and a scripted

@@ -40,7 +40,7 @@ func TestStoresThatBootFromBackupsAcceptNoRevokedToken(t *testing.T) {
 	}
 }
 
-// Without the vault, the hold of a restart ends after its timeout, so only the stored evidence stops the shard.
+// Without the vault, the wait of a restart ends after its timeout, so only the stored evidence stops the shard.
 func TestReportedForkOutlastsARestartWithoutTheVault(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)

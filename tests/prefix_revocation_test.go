@@ -93,7 +93,7 @@ func TestPrefixRevocationIsExactAcrossASlowLink(t *testing.T) {
 	c.assertRevokedThrough(t, revocation.CommitTime, issued)
 }
 
-// The first call reaches one shard, which issues again once its hold has ended.
+// The first call reaches one shard, which issues again once its pause has ended.
 func TestRepeatOfAnInterruptedPrefixRevocationCoversTheTokensBetweenItsCalls(t *testing.T) {
 	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
 	names, revocation := c.createAccountOnEveryShard(), client.RevokePrefix{Prefix: "app/"}

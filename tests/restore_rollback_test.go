@@ -29,7 +29,7 @@ func (c *testCluster) backUpDisks() (restoreDisks func()) {
 	}
 }
 
-// rollBackWithoutVault lets the hold of the cold start end before the vault reports the fork, so the stores take writes.
+// rollBackWithoutVault lets the wait of the cold start end before the vault reports the fork, so the stores take writes.
 func (c *restoreCluster) rollBackWithoutVault(rollBack func()) {
 	require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
 	rollBack()

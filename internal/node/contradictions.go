@@ -32,7 +32,7 @@ func (n *node) getPeerReport(storeID uint64) *nodepb.ProbeResponse {
 	return nil
 }
 
-// listHistoryProblems names the shards that are held or contradicted, and the abandoned replicas that are not merged.
+// listHistoryProblems names the shards that wait after a cold start or are contradicted, and the abandoned replicas that are not merged.
 func (n *node) listHistoryProblems() (problems []string) {
 	var shards []uint32
 	var witnesses []string
@@ -46,9 +46,9 @@ func (n *node) listHistoryProblems() (problems []string) {
 			slices.Compact(shards), slices.Compact(witnesses)))
 	}
 	if n.store != nil {
-		if held := slices.DeleteFunc(n.store.ListOverdueHolds(), n.topology.IsContradicted); len(held) > 0 {
+		if overdue := slices.DeleteFunc(n.store.ListOverdueColdStarts(), n.topology.IsContradicted); len(overdue) > 0 {
 			problems = append(problems, fmt.Sprintf(
-				"shards %v: checks wait until the replicas are known to have every archived write; see 'Cold start' in the runbook", held))
+				"shards %v: checks wait until the replicas are known to have every archived write; see 'Cold start' in the runbook", overdue))
 		}
 	}
 	if err := n.recovery.CheckMerged(); err != nil {

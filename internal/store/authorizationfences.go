@@ -139,7 +139,7 @@ func (s *shardService) CompleteRevocation(ctx context.Context, request *nodepb.C
 	_, err := s.store.Submit(ctx, request.GetShard(), Task{
 		Priority: PriorityRevocation, ObservedCommitTime: request.GetReportedCommitTime(), ByteCount: request.SizeVT(),
 		Evaluate: func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error) {
-			return registry.EndIssuanceHold(reader, environment, request.GetPrefix(), request.GetShardCommitTime(), request.GetReportedCommitTime())
+			return registry.EndIssuancePause(reader, environment, request.GetPrefix(), request.GetShardCommitTime(), request.GetReportedCommitTime())
 		},
 	})
 	return &nodepb.CompleteRevocationResponse{}, err

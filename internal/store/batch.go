@@ -88,10 +88,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
 				environment.UpgradeError = topology.RequireUpgraded(s.options.Topology.Get())
-				environment.HoldsIssuances = part.GetOperations()[0].GetRevokePrefix() != nil
+				environment.PausesIssuances = part.GetOperations()[0].GetRevokePrefix() != nil
 				environment.AttemptNonce = request.GetAttemptNonce()
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)
-				if errors.Is(err, registry.ErrIssuanceHeld) {
+				if errors.Is(err, registry.ErrIssuancePaused) {
 					return registry.Outcome{}, status.Error(codes.Unavailable, err.Error())
 				} else if err != nil {
 					s.options.Logger.Error("write was not evaluated", "shard", request.GetShard(), "error", err)

@@ -183,7 +183,7 @@ func (r *replica) newLogReader(firstSequence uint64) follow.LogReader {
 		if len(encoded) == 0 {
 			return nil, nil, err
 		}
-		r.raft.HoldLog(cursor.index - 1)
+		r.raft.PinLog(cursor.index - 1)
 		entries := make([]*logentry.Entry, len(encoded))
 		for index := range encoded {
 			if entries[index], err = logentry.Decode(encoded[index]); err != nil {

@@ -14,66 +14,66 @@ import (
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
-// Voters that all start from backups verify each other, and only the vault knows what they lack. So a replica starts in a hold,
-// during which it takes part in Raft but answers no probe, grant request, read or rotation (rule 18). The hold is the state
+// Voters that all start from backups verify each other, and only the vault knows what they lack. So a replica starts in a cold-start wait,
+// during which it takes part in Raft but answers no probe, grant request, read or rotation (rule 18). The wait is the state
 // of a process, so neither an election nor a restart ends it. See journal/cold-start-hold.md.
 
 const (
-	// absentVaultTimeout ends a hold if no vault copy has reported the shard.
-	absentVaultTimeout = 5 * time.Second
-	holdPollInterval   = 20 * time.Millisecond
+	// absentVaultTimeout ends a wait if no vault copy has reported the shard.
+	absentVaultTimeout    = 5 * time.Second
+	coldStartPollInterval = 20 * time.Millisecond
 )
 
-// isHeld reports whether the store's replica of the shard is in its hold, or absent.
-func (s *Store) isHeld(shard uint32) bool {
+// isInColdStartWait reports whether the store's replica of the shard is in its wait, or absent.
+func (s *Store) isInColdStartWait(shard uint32) bool {
 	found := s.getReplica(shard)
-	return found == nil || found.isHeld.Load()
+	return found == nil || found.isInColdStartWait.Load()
 }
 
 // checkHistoryComplete returns UNAVAILABLE while the replica may lack revocations that a vault copy or a gateway has.
 func (s *Store) checkHistoryComplete(shard uint32) error {
 	if s.options.Topology.IsContradicted(shard) {
 		return status.Errorf(codes.Unavailable, "shard=%d lacks committed writes; see 'tessaly cluster status'", shard)
-	} else if s.isHeld(shard) {
+	} else if s.isInColdStartWait(shard) {
 		return status.Errorf(codes.Unavailable, "shard=%d has no replica on this store that was compared with the vault", shard)
 	}
 	return nil
 }
 
-// startHold holds a new replica, unless the cluster has no vault. The replica must be registered with the store.
-func (r *replica) startHold() {
+// startColdStartWait makes a new replica wait, unless the cluster has no vault. The replica must be registered with the store.
+func (r *replica) startColdStartWait() {
 	if r.store.options.ArchiveCopyCount == 0 {
 		return
 	}
-	r.isHeld.Store(true)
+	r.isInColdStartWait.Store(true)
 	go func() {
 		// Intervals are counted, because no copy can report while this process is paused.
-		for waited := time.Duration(0); r.store.waitForInterval(holdPollInterval) && r.isHeld.Load() && r.store.getReplica(r.shard) == r; {
+		for waited := time.Duration(0); r.store.waitForInterval(coldStartPollInterval) && r.isInColdStartWait.Load() && r.store.getReplica(r.shard) == r; {
 			if !r.canServe() {
 				continue
 			}
-			if waited += holdPollInterval; r.mayEndHold(waited) {
-				r.isHeld.Store(false)
+			if waited += coldStartPollInterval; r.mayEndColdStartWait(waited) {
+				r.isInColdStartWait.Store(false)
 			}
-			r.isHoldOverdue.Store(waited > absentVaultTimeout)
+			r.isColdStartOverdue.Store(waited > absentVaultTimeout)
 		}
 	}()
 }
 
-// mayEndHold takes the time since the replica was verified.
-func (r *replica) mayEndHold(waited time.Duration) bool {
+// mayEndColdStartWait takes the time since the replica was verified.
+func (r *replica) mayEndColdStartWait(waited time.Duration) bool {
 	if r.store.options.Topology.IsContradicted(r.shard) {
 		return false
 	}
-	isCompared := slices.ContainsFunc(r.raft.Status().Configuration.Voters, r.hasVoterEndedHold) || r.hasVaultCompared(waited)
+	isCompared := slices.ContainsFunc(r.raft.Status().Configuration.Voters, r.hasVoterEndedWait) || r.hasVaultCompared(waited)
 	// A report that has just arrived may have brought a contradiction too.
 	return isCompared && !r.store.options.Topology.IsContradicted(r.shard)
 }
 
-// hasVoterEndedHold ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
-func (r *replica) hasVoterEndedHold(storeID uint64) bool {
+// hasVoterEndedWait ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
+func (r *replica) hasVoterEndedWait(storeID uint64) bool {
 	report := r.store.options.GetPeerReport(storeID)
-	// The previous release has no hold, and a rolling upgrade is no cold start.
+	// The previous release has no cold-start wait, and a rolling upgrade is no cold start.
 	if report != nil && report.GetNode().GetFormatLevel() < logentry.FormatLevel {
 		return true
 	}
@@ -121,17 +121,17 @@ func (r *replica) includesPosition(position *logentry.Position) (isIncluded bool
 func (s *Store) DescribeComparedShards() *nodepb.ComparedShards {
 	compared := &nodepb.ComparedShards{Incarnation: s.GetIncarnation(s.id)}
 	for _, r := range s.listReplicas() {
-		if !r.isHeld.Load() && r.canServe() {
+		if !r.isInColdStartWait.Load() && r.canServe() {
 			compared.Shards = append(compared.Shards, r.shard)
 		}
 	}
 	return compared
 }
 
-// ListOverdueHolds returns the shards whose hold has outlasted every timeout, because the replica lacks a copy's head.
-func (s *Store) ListOverdueHolds() (shards []uint32) {
+// ListOverdueColdStarts returns the shards whose wait has outlasted every timeout, because the replica lacks a copy's head.
+func (s *Store) ListOverdueColdStarts() (shards []uint32) {
 	for _, r := range s.listReplicas() {
-		if r.isHeld.Load() && r.isHoldOverdue.Load() {
+		if r.isInColdStartWait.Load() && r.isColdStartOverdue.Load() {
 			shards = append(shards, r.shard)
 		}
 	}

@@ -65,8 +65,8 @@ func (c *coldCluster) setPeerReport(node *testNode, compared *nodepb.ComparedSha
 	c.peerReports.Store(node.id, &nodepb.ProbeResponse{Node: &nodepb.Node{FormatLevel: logentry.FormatLevel}, ComparedShards: compared})
 }
 
-// requireHeldLeader also shows that the leader takes writes.
-func requireHeldLeader(t *testing.T, leader *testNode) {
+// requireWaitingLeader also shows that the leader takes writes.
+func requireWaitingLeader(t *testing.T, leader *testNode) {
 	gateway := subscribe(t, leader, 0)
 	// A grant would precede the updates of the later writes.
 	for index := range 10 {
@@ -81,37 +81,37 @@ func requireHeldLeader(t *testing.T, leader *testNode) {
 	require.ErrorContains(t, err, "compared with the vault", "rule 18: read")
 }
 
-func TestColdStartIsHeldUntilEveryCopyHasCompared(t *testing.T) {
+func TestColdStartWaitsUntilEveryCopyHasCompared(t *testing.T) {
 	t.Parallel()
 	c := startColdCluster(t)
 	first := c.waitForLeader(0)
-	requireHeldLeader(t, first)
+	requireWaitingLeader(t, first)
 	leader := c.listOtherNodes(first)[0]
 	c.transferLeadership(first, leader)
 	leader = c.waitForLeader(0)
-	requireHeldLeader(t, leader)
+	requireWaitingLeader(t, leader)
 
-	held := leader.store.getReplica(0)
+	waiting := leader.store.getReplica(0)
 	leader.reportHead("b", c.archived)
-	require.False(t, held.mayEndHold(time.Hour), "rule 18: head that the leader has passed")
+	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: head that the leader has passed")
 	leader.reportHead("a", &logentry.Position{Sequence: 1 << 20, Hash: c.lost.GetHash()})
-	require.False(t, held.mayEndHold(time.Hour), "rule 18: head beyond the log")
+	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: head beyond the log")
 	c.setPeerReport(first, first.store.DescribeComparedShards())
-	require.False(t, held.mayEndHold(time.Hour), "rule 18: verified voter in its hold")
+	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: verified voter in its wait")
 	c.setPeerReport(first, &nodepb.ComparedShards{Incarnation: first.store.GetIncarnation(first.id) - 1, Shards: []uint32{0}})
-	require.False(t, held.mayEndHold(time.Hour), "rule 18: voter's earlier incarnation")
+	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: voter's earlier incarnation")
 	leader.reportHead("a", c.archived)
-	require.False(t, held.mayEndHold(0), "rule 18: copy that reports later")
-	require.True(t, held.mayEndHold(vaultReportTimeout))
+	require.False(t, waiting.mayEndColdStartWait(0), "rule 18: copy that reports later")
+	require.True(t, waiting.mayEndColdStartWait(vaultReportTimeout))
 	leader.reportHead("c", c.lost, 0)
-	require.True(t, held.mayEndHold(0))
+	require.True(t, waiting.mayEndColdStartWait(0))
 
-	waitUntil(t, "the hold has ended", func() bool { return !leader.store.isHeld(0) })
+	waitUntil(t, "the wait has ended", func() bool { return !leader.store.isInColdStartWait(0) })
 	leader.writeAndProbe("later")
 	subscribe(t, leader, 0).obtainLease()
-	waitUntil(t, "the other hold is reported", func() bool { return len(first.store.ListOverdueHolds()) == 1 })
+	waitUntil(t, "the other wait is reported", func() bool { return len(first.store.ListOverdueColdStarts()) == 1 })
 	c.setPeerReport(leader, leader.store.DescribeComparedShards())
-	require.True(t, first.store.getReplica(0).mayEndHold(0), "a voter that joins a serving one needs no vault")
+	require.True(t, first.store.getReplica(0).mayEndColdStartWait(0), "a voter that joins a serving one needs no vault")
 }
 
 // Each mutant replaces one condition with a constant. One executable has them all, and the environment selects one.
@@ -122,12 +122,12 @@ func TestColdStartTestDetectsRemovedRules(t *testing.T) {
 		name, file, condition string
 		constant              bool
 	}{
-		{"grant or lease", "follow/subscription.go", "p.hub.options.IsHeld(p.term.Shard)", false},
-		{"probe", "store.go", "found.isHeld.Load()", false},
-		{"read", source, "s.isHeld(shard)", false},
+		{"grant or lease", "follow/subscription.go", "p.hub.options.IsInColdStartWait(p.term.Shard)", false},
+		{"probe", "store.go", "found.isInColdStartWait.Load()", false},
+		{"read", source, "s.isInColdStartWait(shard)", false},
 		{"head that the leader has passed", source, "bytes.Equal(next.GetPreviousHash(), position.GetHash())", true},
 		{"head beyond the log", source, "bytes.Equal(committed.GetHash(), position.GetHash())", true},
-		{"verified voter in its hold", source, "!r.isHeld.Load()", true},
+		{"verified voter in its wait", source, "!r.isInColdStartWait.Load()", true},
 		{"voter's earlier incarnation", source, "compared.GetIncarnation() >= r.store.GetIncarnation(storeID)", true},
 		{"copy that reports later", source, "waited >= vaultReportTimeout", true},
 	}
@@ -156,7 +156,7 @@ func TestColdStartTestDetectsRemovedRules(t *testing.T) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestColdStartIsHeldUntilEveryCopyHasCompared$")
+			command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestColdStartWaitsUntilEveryCopyHasCompared$")
 			command.Env = append(os.Environ(), "TESSALY_MUTANT="+mutant.name)
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the test passed without the rule")

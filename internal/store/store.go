@@ -142,7 +142,7 @@ func Open(options Options) (*Store, error) {
 		Multiplexer:       options.Raft.Multiplexer,
 		ConfirmLeadership: s.confirmLeadership,
 		ReadLog:           s.readLog,
-		IsHeld:            s.isHeld,
+		IsInColdStartWait: s.isInColdStartWait,
 		ChangeCounts:      &s.changeCounts,
 
 		ReadConditionVersion: s.readConditionVersion,
@@ -175,7 +175,7 @@ func (s *Store) openHost() (err error) {
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
 	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
-	// The margin releases a held log before it could stop writes.
+	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetFreeBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
 	s.host, err = multiraft.Open(options)
 	return err
@@ -198,7 +198,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	defer s.mutex.Unlock()
 	s.replicas[shard] = opened
 	s.changeCounts[shard].Add(1)
-	opened.startHold()
+	opened.startColdStartWait()
 	return opened, nil
 }
 
@@ -359,7 +359,7 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 
 // readLog is follow.Options.ReadLog.
 func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) {
-	if found := s.getReplica(shard); found != nil && !found.isHeld.Load() {
+	if found := s.getReplica(shard); found != nil && !found.isInColdStartWait.Load() {
 		if log, isComplete := found.raft.ReadUnappliedLog(); isComplete && s.isTermCurrent(shard, log.AppliedTerm) {
 			return log, found.logTail
 		}

@@ -48,7 +48,7 @@ func (s *shardService) ReadValiditySnapshot(request *nodepb.SnapshotRequest, str
 			}
 			// The gateway continues from the snapshot's position. The usual retention outlasts a small one.
 			if source != nil && scan.hasMore {
-				source.raft.HoldLog(state.GetIndex())
+				source.raft.PinLog(state.GetIndex())
 			}
 			err = stream.Send(chunk)
 		}

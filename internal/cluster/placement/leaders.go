@@ -71,7 +71,7 @@ func selectSuccessor(view *clusterView, status multiraft.Status, counts map[uint
 	return bestID
 }
 
-func isCopying(follower multiraft.FollowerStatus) bool { return follower.HoldsLog }
+func isCopying(follower multiraft.FollowerStatus) bool { return follower.PinsLog }
 
 func canTakeOver(follower multiraft.FollowerStatus) bool {
 	return !follower.IsLearner && follower.CaughtUp && follower.CanLead

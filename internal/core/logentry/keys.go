@@ -76,8 +76,8 @@ const (
 	// KindRecreatedAccount is keyed by owner, and holds the 8-byte commit time at which a restore last recreated the account.
 	// The KindDeletedAccount rows from before that time are obsolete.
 	KindRecreatedAccount Kind = 0x30
-	// KindIssuanceHolds is keyed by prefix and holds an IssuanceHoldsRow.
-	KindIssuanceHolds Kind = 0x34
+	// KindIssuancePauses is keyed by prefix and contains an IssuanceHoldsRow.
+	KindIssuancePauses Kind = 0x34
 	// KindPrefixAttempt is keyed by prefix and the 8-byte hash of an attempt to revoke it, and holds that attempt's
 	// RevocationRow. It is never changed or removed.
 	KindPrefixAttempt Kind = 0x35

@@ -29,8 +29,8 @@ type Environment struct {
 	Random func() uint64
 	Limits Limits
 	Quota  Quota
-	// HoldsIssuances makes a prefix revocation start a hold, which only EndIssuanceHold ends early.
-	HoldsIssuances bool
+	// PausesIssuances makes a prefix revocation start a pause, which only EndIssuancePause ends early.
+	PausesIssuances bool
 	// AttemptNonce is that of nodepb.WriteRequest.
 	AttemptNonce uint64
 	// ProposedEntries has the entries that Reader.Scan may omit. It is nil if there are none.
@@ -96,7 +96,7 @@ type cachedAccount struct {
 	// isRevoked and areTokensRevoked record that this request has revoked the name, or its tokens.
 	isRevoked        bool
 	areTokensRevoked bool
-	areHoldsChecked  bool
+	arePausesChecked bool
 }
 
 // effect describes a committed operation.

@@ -32,7 +32,7 @@ func (e *evaluator) revokePrefix(request *tessalyv1.RevokePrefixRequest) (effect
 		e.putRow(buildAttemptKey(prefix, hash), &logentry.RevocationRow{CommitTime: e.CommitTime, RequestHashes: []uint64{hash}})
 	}
 	e.addPrefixLength(prefix)
-	e.startIssuanceHold(prefix)
+	e.startIssuancePause(prefix)
 	matchedNothing := !e.hasAccountUnder(prefix)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX, name: prefix, matchedNothing: matchedNothing}, nil
 }

@@ -68,7 +68,7 @@ func TestPrefixRevocationOfAnotherShardSparesItsReplacements(t *testing.T) {
 		"the source has its own part":           {hasOwnPart: true},
 		"the source has a later revocation":     {hasLaterRevocation: true},
 		"the source continued after a rollback": {isRolledBack: true},
-		"the attempt was abandoned":             {secondDelay: 2 * registry.MaxIssuanceHold},
+		"the attempt was abandoned":             {secondDelay: 2 * registry.MaxIssuancePause},
 	} {
 		for nonce := range uint64(2) {
 			f, other := newFixture(t), newFixture(t)
@@ -134,7 +134,7 @@ func TestPrefixRevocationOfAnotherShardCoversADeletedToken(t *testing.T) {
 			f.commitAttempt(requestID, test.nonce)
 		}
 		deleted := f.issue("a", time.Hour)
-		f.advanceTime(2 * registry.MaxIssuanceHold)
+		f.advanceTime(2 * registry.MaxIssuancePause)
 		for requestID := range strings.FieldsSeq(test.otherRequestIDs) {
 			f.commitAttemptOn(other, requestID, test.nonce)
 		}

@@ -99,10 +99,10 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	prefix, hash := string(revocation.key.Name), getAttemptHash(revocation.requestHashes)
 	own, recoveries := t.getNameRevocation(logentry.KindPrefixRevocation, prefix), ListRecoveries(t.getRecovery())
 	_, hasAttemptRow := t.getValue(buildAttemptKey(prefix, hash))
-	// Without an attempt row, a hash may also be that of an earlier call with the same request ID. Only its hold is certain.
+	// Without an attempt row, a hash may also be that of an earlier call with the same request ID. Only its pause is certain.
 	hasRequest, coveredTime := slices.Contains(own.GetRequestHashes(), hash), own.GetCommitTime()
 	if hasRequest {
-		coveredTime += int64(MaxIssuanceHold)
+		coveredTime += int64(MaxIssuancePause)
 	}
 	if len(recoveries) == 0 || hasAttemptRow || coveredTime >= revocation.commitTime {
 		return new(logentry.RevocationRow), nil
@@ -115,7 +115,7 @@ func (t *transaction) boundSharedPrefix(revocation lostRevocation) (*logentry.Re
 	source, latestTime := recovery.GetSourceEnd(), revocation.commitTime
 	// The attempt was not answered while the source lacked it, so the source has no replacements, unless it was rolled back.
 	if !hasRequest && source.GetDivergedSequence() == 0 {
-		latestTime += int64(MaxIssuanceHold)
+		latestTime += int64(MaxIssuancePause)
 	}
 	if revocation.sequence = recovery.GetStartSequence(); source != nil && latestTime > source.GetPosition().GetCommitTime() {
 		return revocation.buildRow(), nil

@@ -44,7 +44,7 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	if err := e.attachParent(record, request.GetParentTokenId()); err != nil {
 		return effect{}, err
 	}
-	e.checkIssuanceHolds(name, account)
+	e.checkIssuancePauses(name, account)
 	e.createToken(record, e.Sequence, request.GetDocument())
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
 }

@@ -126,8 +126,8 @@ var mutants = []mutant{
 		replace("raft/multiraft/committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,"),
 	},
 	{
-		"no log is held for a snapshot", "slow-snapshot", checker.Recovery,
-		replace("raft/multiraft/truncation.go", "index = min(index, heldIndex)", "_ = heldIndex"),
+		"no log is pinned for a snapshot", "slow-snapshot", checker.Recovery,
+		replace("raft/multiraft/truncation.go", "index = min(index, pinnedIndex)", "_ = pinnedIndex"),
 	},
 	{
 		"voters, a probe needs two of five", "duplicate-process", checker.Revocation,

@@ -22,8 +22,8 @@ const (
 	LeaderTimeout = 10 * time.Second
 	// leaderRetryInterval is the wait before a store that refused is asked again.
 	leaderRetryInterval = 25 * time.Millisecond
-	// maxHeldRetryInterval ends the growth of that wait for an issuance that a prefix revocation holds.
-	maxHeldRetryInterval = 250 * time.Millisecond
+	// maxPausedRetryInterval ends the growth of that wait for an issuance that a prefix revocation has paused.
+	maxPausedRetryInterval = 250 * time.Millisecond
 )
 
 // Errors of a gateway that cannot serve a request.
@@ -66,8 +66,8 @@ type Call struct {
 	leaderFound <-chan struct{}
 	// lastErr is nil until an attempt has failed.
 	lastErr error
-	// heldCount counts the attempts that registry.ErrIssuanceHeld has ended.
-	heldCount int
+	// pausedCount counts the attempts that registry.ErrIssuancePaused has ended.
+	pausedCount int
 }
 
 // NewCall returns a call that must be closed.
@@ -129,15 +129,15 @@ func (c *Call) RecordAttempt(err error) (isFinal bool, result error) {
 	case code != codes.Unavailable && code != codes.Canceled:
 		return true, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "call to the leader of shard %d failed: %v", c.shard, err)
 	}
-	if c.lastErr = err; strings.HasSuffix(err.Error(), registry.ErrIssuanceHeld.Error()) {
-		c.heldCount++
+	if c.lastErr = err; strings.HasSuffix(err.Error(), registry.ErrIssuancePaused.Error()) {
+		c.pausedCount++
 	}
 	return false, nil
 }
 
-// computeRetryDelay grows only for a held issuance, whose leader evaluates every attempt.
+// computeRetryDelay grows only for a paused issuance, whose leader evaluates every attempt.
 func (c *Call) computeRetryDelay() time.Duration {
-	return min(time.Duration(max(c.heldCount, 1))*leaderRetryInterval, maxHeldRetryInterval)
+	return min(time.Duration(max(c.pausedCount, 1))*leaderRetryInterval, maxPausedRetryInterval)
 }
 
 // WaitForRetry returns nil when the next attempt is due.

@@ -11,10 +11,10 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
-func TestOnlyAHeldIssuanceIsRepeatedWithABackoff(t *testing.T) {
+func TestOnlyAPausedIssuanceIsRepeatedWithABackoff(t *testing.T) {
 	countAttempts := func(message string) (count int) {
 		var call Call
-		for elapsed := time.Duration(0); elapsed < registry.MaxIssuanceHold; elapsed += call.computeRetryDelay() {
+		for elapsed := time.Duration(0); elapsed < registry.MaxIssuancePause; elapsed += call.computeRetryDelay() {
 			isFinal, _ := call.RecordAttempt(status.Error(codes.Unavailable, message))
 			require.False(t, isFinal)
 			count++
@@ -22,5 +22,5 @@ func TestOnlyAHeldIssuanceIsRepeatedWithABackoff(t *testing.T) {
 		return count
 	}
 	require.Equal(t, 200, countAttempts("shard=0 is not led by this store"))
-	require.Equal(t, 25, countAttempts("evaluate request: sequence=2: "+registry.ErrIssuanceHeld.Error()))
+	require.Equal(t, 25, countAttempts("evaluate request: sequence=2: "+registry.ErrIssuancePaused.Error()))
 }

@@ -38,13 +38,13 @@ func (a prefixAttempt) findFirstAndLast() (first, last *tessalyv1.WriteResult, s
 	return first, last, last.GetCommitTime().AsTime().Sub(first.GetCommitTime().AsTime())
 }
 
-// isSplit depends only on stored results. The parts from before an upgrade have no nonce, so only their holds show that no
+// isSplit depends only on stored results. The parts from before an upgrade have no nonce, so only their pauses show that no
 // token was issued between them.
 func (a prefixAttempt) isSplit() bool {
 	nonce := a[0].GetAttemptNonce()
 	_, _, spread := a.findFirstAndLast()
 	return slices.ContainsFunc(a, func(part *tessalyv1.WriteResult) bool { return part.GetAttemptNonce() != nonce }) ||
-		nonce == 0 && spread > registry.MaxIssuanceHold-2*clock.MaxSkew
+		nonce == 0 && spread > registry.MaxIssuancePause-2*clock.MaxSkew
 }
 
 // followsAttempt is false if a is from an earlier use of the request ID, whose results of previous have expired.
@@ -54,10 +54,10 @@ func (a prefixAttempt) followsAttempt(previous prefixAttempt) bool {
 	})
 }
 
-// buildResult reports the last commit time if the holds have lasted until then, and otherwise the first. Every earlier token is covered.
+// buildResult reports the last commit time if the pauses have lasted until then, and otherwise the first. Every earlier token is covered.
 func (a prefixAttempt) buildResult() *tessalyv1.WriteResult {
 	first, reported, spread := a.findFirstAndLast()
-	if spread > registry.MaxIssuanceHold {
+	if spread > registry.MaxIssuancePause {
 		reported = first
 	}
 	result := &tessalyv1.WriteResult{CommitTime: reported.GetCommitTime()}
@@ -128,7 +128,7 @@ func (c *writeCall) sendPrefixAttempt(index int) (prefixAttempt, error) {
 	return attempt, nil
 }
 
-// completePrefixAttempts is completeRevocation that also ends the hold of every part at the commit time of result.
+// completePrefixAttempts is completeRevocation that also ends the pause of every part at the commit time of result.
 func (c *writeCall) completePrefixAttempts(attempts []prefixAttempt, result *tessalyv1.WriteResult) error {
 	var requests []*nodepb.CompleteRevocationRequest
 	for _, attempt := range attempts {

@@ -15,12 +15,12 @@ func TestPrefixAttemptIsJudgedByItsStoredResults(t *testing.T) {
 		// expectedSecond is zero for a split attempt.
 		expectedSecond int64
 	}{
-		"one call":                             {prefixAttempt{buildPrefixPart(1, 7), buildPrefixPart(3, 7), buildPrefixPart(2, 7)}, 3},
-		"one call that outlasts a hold":        {prefixAttempt{buildPrefixPart(9, 7), buildPrefixPart(1, 7)}, 1},
-		"two calls with the same commit time":  {prefixAttempt{buildPrefixPart(1, 7), buildPrefixPart(1, 8)}, 0},
-		"calls on both sides of an upgrade":    {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(2, 8)}, 0},
-		"within the holds, during an upgrade":  {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(3, 0)}, 3},
-		"outlasting a hold, during an upgrade": {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(6, 0)}, 0},
+		"one call":                              {prefixAttempt{buildPrefixPart(1, 7), buildPrefixPart(3, 7), buildPrefixPart(2, 7)}, 3},
+		"one call that outlasts a pause":        {prefixAttempt{buildPrefixPart(9, 7), buildPrefixPart(1, 7)}, 1},
+		"two calls with the same commit time":   {prefixAttempt{buildPrefixPart(1, 7), buildPrefixPart(1, 8)}, 0},
+		"calls on both sides of an upgrade":     {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(2, 8)}, 0},
+		"within the pauses, during an upgrade":  {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(3, 0)}, 3},
+		"outlasting a pause, during an upgrade": {prefixAttempt{buildPrefixPart(1, 0), buildPrefixPart(6, 0)}, 0},
 	} {
 		if assert.Equal(t, test.expectedSecond == 0, test.attempt.isSplit(), name) && test.expectedSecond != 0 {
 			assert.Equal(t, test.expectedSecond, test.attempt.buildResult().GetCommitTime().GetSeconds(), name)

@@ -22,9 +22,9 @@ type logWriter struct {
 	// unsyncedWriteCount counts the log writes whose responses have not been delivered.
 	unsyncedWriteCount int
 	// isInstalling lasts from Raft's acceptance of a snapshot until the state machine has committed
-	// it. The group's log writes wait in heldAppends meanwhile, so the log is never ahead of the state.
-	isInstalling bool
-	heldAppends  []storageAppend
+	// it. The group's log writes wait in deferredAppends meanwhile, so the log is never ahead of the state.
+	isInstalling    bool
+	deferredAppends []storageAppend
 	// isDeliveringSpare is set while the responses of a spare follower's write are delivered.
 	isDeliveringSpare bool
 	acknowledgements  acknowledgements
@@ -43,7 +43,7 @@ func (w *logWriter) handleStorageAppend(message *raftpb.Message, mustSync bool) 
 		w.isInstalling, w.replica.snapshotReceiver.restoredIndex = true, metadata.GetIndex()
 	}
 	if w.isInstalling {
-		w.heldAppends = append(w.heldAppends, pending)
+		w.deferredAppends = append(w.deferredAppends, pending)
 		return
 	}
 	w.submitAppend(pending)

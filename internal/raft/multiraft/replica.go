@@ -86,7 +86,7 @@ type Replica struct {
 	configurationSignal chan struct{}
 
 	unapplied unappliedEntries
-	holds     logHolds
+	pins      logPins
 
 	verifier         diskVerifier
 	elector          elector
@@ -104,7 +104,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		configurationSignal: make(chan struct{}),
 		heldSeals:           map[uint64]*heldSeal{},
 		elector:             elector{responseTicks: map[uint64]int64{}},
-		holds:               logHolds{byFollower: map[uint64]*followerHold{}, readerDeadlines: map[uint64]time.Time{}},
+		pins:                logPins{byFollower: map[uint64]*followerPin{}, readerDeadlines: map[uint64]time.Time{}},
 	}
 	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r
 	r.snapshotSender.replica, r.snapshotReceiver.replica = r, r

@@ -83,7 +83,7 @@ func (s *snapshotSender) sendSnapshot(followerID, term uint64) error {
 	if err == nil {
 		err = transfer.waitForInstallation()
 	}
-	if transfer.finishHold(err == nil); err != nil {
+	if transfer.finishPin(err == nil); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	s.timeout.reset()
@@ -102,7 +102,7 @@ func (s *snapshotSender) openSnapshot(transfer *snapshotTransfer) (source Snapsh
 		return nil, applied, ErrNotLeader
 	}
 	r.applier.queueTask(applyTask{finished: finished, run: func() error {
-		applied = transfer.startHold()
+		applied = transfer.startPin()
 		source, err = r.machine.OpenSnapshot()
 		return nil
 	}})

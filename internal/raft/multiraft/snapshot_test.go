@@ -102,7 +102,7 @@ func (c *testCluster) keepLeader() {
 	})
 }
 
-func TestLogIsHeldForASlowSnapshotUnlessSpaceIsLow(t *testing.T) {
+func TestLogIsPinnedForASlowSnapshotUnlessSpaceIsLow(t *testing.T) {
 	t.Parallel()
 	for _, isLowOnSpace := range []bool{false, true} {
 		gate := &snapshotGate{sinkID: 4}
@@ -121,29 +121,29 @@ func TestLogIsHeldForASlowSnapshotUnlessSpaceIsLow(t *testing.T) {
 		gate.open()
 		c.waitForConvergence(testGroup, 1, 2, 3, 4)
 		require.Equal(t, isLowOnSpace, gate.commitCount.Load() > 1)
-		waitUntil(t, "the hold has ended", func() bool { return leader.FirstIndex() > lastIndex+10 })
+		waitUntil(t, "the pin has ended", func() bool { return leader.FirstIndex() > lastIndex+10 })
 	}
 }
 
-func TestLogIsHeldForAReader(t *testing.T) {
+func TestLogIsPinnedForAReader(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, retainLittle)
 	c.keepLeader()
 	source := c.stores[1].getReplica()
-	heldIndex := source.Status().LastIndex
+	pinnedIndex := source.Status().LastIndex
 	setDeadline := func(remaining time.Duration) {
 		source.mutex.Lock()
 		defer source.mutex.Unlock()
-		require.Contains(t, source.holds.readerDeadlines, heldIndex)
-		source.holds.readerDeadlines[heldIndex] = time.Now().Add(remaining)
+		require.Contains(t, source.pins.readerDeadlines, pinnedIndex)
+		source.pins.readerDeadlines[pinnedIndex] = time.Now().Add(remaining)
 	}
-	source.HoldLog(heldIndex)
+	source.PinLog(pinnedIndex)
 	setDeadline(time.Hour)
 	c.commitMany(testGroup, "v", 40)
 	require.NoError(t, c.stores[1].host.truncateLogs())
-	require.LessOrEqual(t, source.FirstIndex(), heldIndex+1)
+	require.LessOrEqual(t, source.FirstIndex(), pinnedIndex+1)
 	setDeadline(0)
-	waitUntil(t, "the hold has ended", func() bool { return source.FirstIndex() > heldIndex+10 })
+	waitUntil(t, "the pin has ended", func() bool { return source.FirstIndex() > pinnedIndex+10 })
 }
 
 func shortenSnapshotTimeout(options *Options) { options.SnapshotTimeout = 200 * time.Millisecond }

@@ -167,10 +167,10 @@ func (s *snapshotReceiver) installSnapshot(applied AppliedState, sink SnapshotSi
 	r.logger.Info("installed snapshot", "index", applied.Index)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	held := r.writer.heldAppends
-	r.applied, r.writer.isInstalling, r.writer.heldAppends = applied, false, nil
+	deferred := r.writer.deferredAppends
+	r.applied, r.writer.isInstalling, r.writer.deferredAppends = applied, false, nil
 	if r.node != nil {
-		for _, pending := range held {
+		for _, pending := range deferred {
 			r.writer.submitAppend(pending)
 		}
 	}

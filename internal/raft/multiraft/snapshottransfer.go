@@ -27,7 +27,7 @@ type snapshotTransfer struct {
 
 	// stream is opened for the first chunk, so that a stalled source takes none of the receiver's slots.
 	stream     nodepb.RaftService_SendSnapshotClient
-	hold       *followerHold
+	pin        *followerPin
 	isReading  atomic.Bool
 	hasSentAll atomic.Bool
 }
@@ -48,29 +48,29 @@ func (t *snapshotTransfer) cancelWhenObsolete() {
 	}
 }
 
-// startHold keeps the log that follows the applied state, which it returns.
-func (t *snapshotTransfer) startHold() AppliedState {
+// startPin keeps the log that follows the applied state, which it returns.
+func (t *snapshotTransfer) startPin() AppliedState {
 	r := t.sender.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isLeading(t.term) && t.ctx.Err() == nil {
-		t.hold = &followerHold{snapshotIndex: r.applied.Index, maxLag: math.MaxUint64}
-		r.holds.byFollower[t.followerID] = t.hold
+		t.pin = &followerPin{snapshotIndex: r.applied.Index, maxLag: math.MaxUint64}
+		r.pins.byFollower[t.followerID] = t.pin
 	}
 	return r.applied
 }
 
-// finishHold ends the hold, or leaves it to a follower that is not slower than the writes.
-func (t *snapshotTransfer) finishHold(isInstalled bool) {
+// finishPin ends the pin, or leaves it to a follower that is not slower than the writes.
+func (t *snapshotTransfer) finishPin(isInstalled bool) {
 	r := t.sender.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case t.hold == nil || r.holds.byFollower[t.followerID] != t.hold:
+	case t.pin == nil || r.pins.byFollower[t.followerID] != t.pin:
 	case isInstalled:
-		t.hold.maxLag, t.hold.installDeadline = 2*(r.lastIndex-t.hold.snapshotIndex)+MaxCaughtUpLag, time.Time{}
+		t.pin.maxLag, t.pin.installDeadline = 2*(r.lastIndex-t.pin.snapshotIndex)+MaxCaughtUpLag, time.Time{}
 	default:
-		delete(r.holds.byFollower, t.followerID)
+		delete(r.pins.byFollower, t.followerID)
 	}
 }
 
@@ -154,8 +154,8 @@ func (t *snapshotTransfer) sendMessage(message *nodepb.RaftSnapshotChunk) error 
 func (t *snapshotTransfer) waitForInstallation() error {
 	r := t.sender.replica
 	r.mutex.Lock()
-	if t.hasSentAll.Store(true); t.hold != nil {
-		t.hold.installDeadline = time.Now().Add(r.host.getSnapshotTimeout() << maxTimeoutDoublings)
+	if t.hasSentAll.Store(true); t.pin != nil {
+		t.pin.installDeadline = time.Now().Add(r.host.getSnapshotTimeout() << maxTimeoutDoublings)
 	}
 	r.mutex.Unlock()
 	if _, err := t.stream.CloseAndRecv(); err != nil {

@@ -57,8 +57,8 @@ type FollowerStatus struct {
 	// hook objects.
 	CanLead           bool
 	ReceivingSnapshot bool
-	// HoldsLog means that the follower is catching up from a snapshot, with log that only this leader keeps.
-	HoldsLog bool
+	// PinsLog means that the follower is catching up from a snapshot, with log that only this leader keeps.
+	PinsLog bool
 	// IsLagging means that the follower's state machines are behind their logs, or have recently blocked a leader.
 	IsLagging bool
 	// IsSilent means that the follower has probably failed, although it may still be Active. A transfer of the
@@ -144,7 +144,7 @@ func (r *Replica) listFollowers() []FollowerStatus {
 			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+MaxCaughtUpLag >= r.hardState.Commit,
 			CanLead:           health == nil || health.canLead && !health.isSlowerThan(r.host.health.Load()),
 			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
-			HoldsLog:          r.holds.byFollower[storeID] != nil,
+			PinsLog:           r.pins.byFollower[storeID] != nil,
 			IsLagging:         health != nil && health.isLagging,
 			IsSilent:          silentTicks > electionTicks/2 || r.host.getPeer(storeID).incomingStreamCount.Load() == 0,
 			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,

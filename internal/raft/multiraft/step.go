@@ -110,7 +110,7 @@ func (r *Replica) stageOutput() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.mirrorState(&ready)
-		for _, message := range holdVoteRequests(ready.Messages) {
+		for _, message := range deferVoteRequests(ready.Messages) {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				r.writer.handleStorageAppend(message, ready.MustSync)
@@ -124,10 +124,10 @@ func (r *Replica) stageOutput() {
 	}
 }
 
-// holdVoteRequests moves the vote requests of one Ready to the responses of its log write, which follows them and
+// deferVoteRequests moves the vote requests of one Ready to the responses of its log write, which follows them and
 // holds the candidate's term. Raft would send them at once, and the other voters alone can elect a candidate. After a
 // crash it could then lead the same term again with a shorter log, and one index and term would name two entries.
-func holdVoteRequests(messages []*raftpb.Message) []*raftpb.Message {
+func deferVoteRequests(messages []*raftpb.Message) []*raftpb.Message {
 	var requests []*raftpb.Message
 	remaining := messages[:0]
 	for _, message := range messages {
@@ -171,7 +171,7 @@ func (r *Replica) changeLeadership(next Leadership) {
 	r.leadership, r.changeIndex, r.applier.publication = next, r.lastIndex, publicationState{}
 	r.publishView()
 	r.elector.observeLeadership(next)
-	clear(r.holds.byFollower)
+	clear(r.pins.byFollower)
 	clear(r.comparer.hasAccepted)
 	r.signalConfigurationWaiters()
 	if next.LeaderID != 0 {

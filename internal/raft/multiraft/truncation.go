@@ -10,7 +10,7 @@ import (
 )
 
 // catchUpRetentionFactor times Options.RetainedLogBytes is the log that a leader keeps for a follower
-// that is catching up. See logHolds for one that has needed a snapshot.
+// that is catching up. See logPins for one that has needed a snapshot.
 const catchUpRetentionFactor = 8
 
 func (h *Host) runMaintenance() {
@@ -52,10 +52,10 @@ func (r *Replica) chooseTruncationIndex() uint64 {
 		r.mutex.Unlock()
 		return 0
 	}
-	if heldIndex := r.findHeldIndex(index); isLowOnSpace {
-		index = min(index, max(heldIndex, catchUpLimit))
+	if pinnedIndex := r.findPinnedIndex(index); isLowOnSpace {
+		index = min(index, max(pinnedIndex, catchUpLimit))
 	} else {
-		index = min(index, heldIndex)
+		index = min(index, pinnedIndex)
 	}
 	if index == 0 {
 		r.mutex.Unlock()
@@ -71,9 +71,9 @@ func (r *Replica) chooseTruncationIndex() uint64 {
 // findFollowerHold returns the lowest index after which an active follower needs the log. It requires
 // r.mutex.
 func (r *Replica) findFollowerHold() uint64 {
-	hold := uint64(math.MaxUint64)
+	neededIndex := uint64(math.MaxUint64)
 	if !r.leadership.IsLeader {
-		return hold
+		return neededIndex
 	}
 	followers := r.listFollowers()
 	r.node.WithProgress(func(storeID uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -81,10 +81,10 @@ func (r *Replica) findFollowerHold() uint64 {
 			return
 		}
 		if progress.State == tracker.StateReplicate {
-			hold = min(hold, progress.Match)
+			neededIndex = min(neededIndex, progress.Match)
 		} else {
-			hold = min(hold, progress.Next-1)
+			neededIndex = min(neededIndex, progress.Next-1)
 		}
 	})
-	return hold
+	return neededIndex
 }

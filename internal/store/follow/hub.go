@@ -34,8 +34,8 @@ type Options struct {
 	ChangeCounts *ChangeCounts
 	// ReadConditionVersion covers the changes of ReadLog that ChangeCounts omits. There is none while it stays the same, and is not zero.
 	ReadConditionVersion func() uint64
-	// IsHeld reports whether the shard's leader must send no grant (rule 18).
-	IsHeld func(shard uint32) bool
+	// IsInColdStartWait reports whether the shard's leader must send no grant (rule 18).
+	IsInColdStartWait func(shard uint32) bool
 	// GetKnownIncarnations is the method of multiraft.Host.
 	GetKnownIncarnations func() *multiraft.KnownIncarnations
 }

@@ -73,7 +73,7 @@ func newHub() *Hub {
 	majority, origin := clock.NewMajority(ownClock), ownClock.ReadOrigin()
 	majority.SetOrigin(clock.Interval{Earliest: origin, Latest: origin})
 	return NewHub(Options{
-		Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler), IsHeld: func(uint32) bool { return false },
+		Clock: ownClock, MajorityTime: majority, Logger: slog.New(slog.DiscardHandler), IsInColdStartWait: func(uint32) bool { return false },
 		ChangeCounts: new(ChangeCounts), ReadConditionVersion: func() uint64 { return 1 },
 	})
 }

@@ -82,11 +82,11 @@ func (s *subscription) acknowledge(sequence uint64) {
 // grant answers a request whose leadership confirmation has succeeded, unless the term has ended.
 func (s *subscription) grant(request *nodepb.GrantRequest, arrival requestArrival) {
 	p := s.publisher
-	isHeld := p.hub.options.IsHeld(p.term.Shard)
+	isInColdStartWait := p.hub.options.IsInColdStartWait(p.term.Shard)
 	p.updateLeader(func(now time.Duration) {
 		// A confirmed leader has every entry that was committed before the request.
 		s.hasDiverged = s.hasDiverged || s.sent > p.getProposedSequence()
-		if isHeld {
+		if isInColdStartWait {
 			// A gateway that has outlived the stores may know of lost writes that no vault copy has.
 			s.hasDiverged = s.hasDiverged || s.hasOtherHash
 			s.notify()

@@ -13,8 +13,8 @@ import (
 const (
 	// tmpfsSize is the limit of a disk that is not full. Only the used part takes memory.
 	tmpfsSize = 4 << 30
-	// fullDiskHold outlasts the space that a store has preallocated for its log.
-	fullDiskHold = 10 * time.Second
+	// fullDiskDuration outlasts the space that a store has preallocated for its log.
+	fullDiskDuration = 10 * time.Second
 )
 
 // probeMountPermission mounts and removes a tmpfs.
@@ -45,7 +45,7 @@ func (i *Injector) fillDisk(ctx context.Context, zone string, injected *injectio
 	if err := errors.Join(i.killNodes(node.Name), os.Rename(directory, staging), os.Mkdir(directory, 0o700), mountTmpfs(directory, tmpfsSize)); err != nil {
 		return err
 	}
-	injected.hold = fullDiskHold
+	injected.duration = fullDiskDuration
 	injected.undo = func(ctx context.Context) error {
 		err := errors.Join(resizeTmpfs(directory, tmpfsSize), i.Cluster.Refresh(), i.startNodes(node.Name))
 		if err == nil {

@@ -19,8 +19,8 @@ const (
 	// controlTimeout limits the retries of a call that injects or removes a fault.
 	controlTimeout = 2 * time.Minute
 
-	minimumHold = 200 * time.Millisecond
-	maximumHold = 4 * time.Second
+	minimumDuration = 200 * time.Millisecond
+	maximumDuration = 4 * time.Second
 	// maximumIdleTime is the longest time without a fault between two episodes.
 	maximumIdleTime = 2 * time.Second
 	// combinedPercent of the episodes have a second fault, and half of those a third.
@@ -88,8 +88,8 @@ type injection struct {
 	zones []string
 	// excluded lists further gateways that need not serve.
 	excluded []string
-	// hold, unless zero, replaces the random duration of the episode.
-	hold time.Duration
+	// duration, unless zero, replaces the random duration of the episode.
+	duration time.Duration
 	// undo, unless nil, removes what a restart of stopped nodes and a healed network do not.
 	undo  func(context.Context) error
 	start history.Time
@@ -107,7 +107,7 @@ func (i *Injector) Run(ctx context.Context, duration time.Duration) error {
 		i.episodeCount++
 		i.random = rand.New(rand.NewPCG(^i.Seed, i.episodeCount))
 		if i.isRecovered {
-			wakeup.Sleep(ctx, i.pickDuration(minimumHold, maximumIdleTime))
+			wakeup.Sleep(ctx, i.pickDuration(minimumDuration, maximumIdleTime))
 		}
 		if err := i.runEpisode(ctx); errors.Is(err, errStalled) {
 			return nil
@@ -120,7 +120,7 @@ func (i *Injector) Run(ctx context.Context, duration time.Duration) error {
 
 func (i *Injector) runEpisode(ctx context.Context) error {
 	faults := i.pickFaults()
-	zone, hold, mayOverlap := pick(i, devcluster.Zones), i.pickDuration(minimumHold, maximumHold), i.hasChance(overlapPercent)
+	zone, duration, mayOverlap := pick(i, devcluster.Zones), i.pickDuration(minimumDuration, maximumDuration), i.hasChance(overlapPercent)
 	changesState := faults[0].class != classTransient
 	if !i.isRecovered && slices.ContainsFunc(faults, func(fault definition) bool { return fault.class != classTransient || fault.needsRunningNodes }) {
 		if err := i.awaitRecovery(ctx); err != nil {
@@ -129,7 +129,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 	}
 	injections, err := i.injectFaults(ctx, faults, zone)
 	if err == nil {
-		i.holdFaults(ctx, injections, hold)
+		i.sustainFaults(ctx, injections, duration)
 	}
 	if err = errors.Join(err, i.removeFaults(ctx, injections)); err != nil {
 		return err
@@ -177,13 +177,13 @@ func (i *Injector) injectFaults(ctx context.Context, faults []definition, zone s
 	return injections, nil
 }
 
-// holdFaults keeps the faults for hold. If the cluster must survive them, it also keeps them until the cluster serves.
-func (i *Injector) holdFaults(ctx context.Context, injections []*injection, hold time.Duration) {
+// sustainFaults keeps the faults for duration. If the cluster must survive them, it also keeps them until the cluster serves.
+func (i *Injector) sustainFaults(ctx context.Context, injections []*injection, duration time.Duration) {
 	var zones, excluded []string
 	for _, injected := range injections {
-		hold, zones, excluded = max(hold, injected.hold), append(zones, injected.zones...), append(excluded, injected.excluded...)
+		duration, zones, excluded = max(duration, injected.duration), append(zones, injected.zones...), append(excluded, injected.excluded...)
 	}
-	wakeup.Sleep(ctx, hold)
+	wakeup.Sleep(ctx, duration)
 	slices.Sort(zones)
 	if zones = slices.Compact(zones); len(zones) > 1 {
 		return

@@ -87,7 +87,7 @@ func (i *Injector) trustDisk(ctx context.Context, zone string, injected *injecti
 		command = append(command, "--from-vault")
 	}
 	injected.Target = fmt.Sprintf("%v (older=%t, vault behind=%t) while %s is down", command[2:], isOlder, isVaultBehind, zone)
-	injected.zones, injected.hold = []string{zone}, maximumHold
+	injected.zones, injected.duration = []string{zone}, maximumDuration
 	if err := i.suspendProcedures(ctx, injected); err != nil {
 		return err
 	}

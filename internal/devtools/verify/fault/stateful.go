@@ -60,7 +60,7 @@ func (i *Injector) replaceZoneDisks(ctx context.Context, zone string, injected *
 // zones contradict each other. The node returns with the right clock when the fault is removed.
 func (i *Injector) startWithWrongClock(_ context.Context, zone string, injected *injection) error {
 	name, offset := pick(i, i.listNodes(devcluster.RoleGateway, zone)), pick(i, startClockOffsets)
-	injected.Target, injected.StartClockOffset, injected.zones, injected.hold = fmt.Sprint(name, " by ", offset), offset, []string{zone}, maximumHold
+	injected.Target, injected.StartClockOffset, injected.zones, injected.duration = fmt.Sprint(name, " by ", offset), offset, []string{zone}, maximumDuration
 	restart := func(offset time.Duration) error {
 		return errors.Join(i.killNodes(name), i.Cluster.SetStartClockOffset(name, offset), i.startNodes(name))
 	}
@@ -112,7 +112,7 @@ func (i *Injector) rollBackMajority(ctx context.Context, zone string, injected *
 	others := listOtherZones(zone)
 	older, down := i.listNodes(devcluster.RoleStore, zone), i.listNodes(devcluster.RoleStore, others[0])
 	isolated := i.listNodes(devcluster.RoleStore, others[1])
-	injected.Target, injected.zones, injected.hold = zone+" while "+others[0]+" is down", devcluster.Zones, maximumHold
+	injected.Target, injected.zones, injected.duration = zone+" while "+others[0]+" is down", devcluster.Zones, maximumDuration
 	if err := i.saveDisks(ctx, older...); err != nil {
 		return err
 	}

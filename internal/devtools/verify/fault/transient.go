@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// partitionHold outlasts a lease, so that the refusal of checks with a send time is observed.
-	partitionHold = 1500 * time.Millisecond
+	// partitionDuration outlasts a lease, so that the refusal of checks with a send time is observed.
+	partitionDuration = 1500 * time.Millisecond
 	// longOutage outlasts the 30 s after which the vault must report a gap.
 	longOutage = 35 * time.Second
 )
@@ -74,7 +74,7 @@ func (i *Injector) killZone(_ context.Context, zone string, injected *injection)
 
 // isolateZone cuts off a zone or one of its nodes.
 func (i *Injector) isolateZone(_ context.Context, zone string, injected *injection) error {
-	injected.Minority, injected.hold = []string{i.pickStore(zone, injected)}, partitionHold
+	injected.Minority, injected.duration = []string{i.pickStore(zone, injected)}, partitionDuration
 	if i.hasChance(60) {
 		injected.Target, injected.Minority = zone, i.listNodes(devcluster.RoleGateway, zone)
 	}
@@ -85,7 +85,7 @@ func (i *Injector) isolateZone(_ context.Context, zone string, injected *injecti
 func (i *Injector) cutOneWay(_ context.Context, zone string, injected *injection) (err error) {
 	isOutbound := i.hasChance(50)
 	injected.Target, injected.zones = map[bool]string{true: "from ", false: "to "}[isOutbound]+zone, []string{zone}
-	injected.Minority, injected.hold = i.listNodes(devcluster.RoleGateway, zone), partitionHold
+	injected.Minority, injected.duration = i.listNodes(devcluster.RoleGateway, zone), partitionDuration
 	for _, other := range listOtherZones(zone) {
 		if isOutbound {
 			err = errors.Join(err, i.Cluster.CutOneWay(zone, other))
@@ -127,7 +127,7 @@ func (i *Injector) interruptVault(_ context.Context, zone string, injected *inje
 	}
 	method, isLong := pick(i, []string{"kill", "pause", "isolate", "isolate"}), i.hasChance(40)
 	if injected.Target = method + " " + target; isLong && method == "isolate" && i.remaining > longOutage {
-		injected.hold = longOutage
+		injected.duration = longOutage
 	}
 	switch method {
 	case "kill":
