@@ -14,6 +14,6 @@ a removed voter has committed is on a majority of the new voters, and each of th
 
 **Other option.** Copying from every store that has reported leaves the same floor if that store fails before the copy.
 
-**Tests.** `TestNewVotersElectALeaderAlthoughTheOldOnesHaveLongerLogs` and `TestVoteFloorCoversARemovedVoterOnlyWhileItLeads`.
+**Tests.** `TestNewVotersElectALeaderAlthoughTheOldOnesHaveLongerLogs` and `TestRequiredPositionCoversARemovedVoterOnlyWhileItLeads`.
 
 **Cost.** None. A floor that an earlier release has stored stays.

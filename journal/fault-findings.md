@@ -223,7 +223,7 @@ oldest restorable time advanced by 0.2 s, to the value that another copy already
 
 **Cause.** A copy expires its shards one after another, and its own oldest time is the latest of theirs. So the test's wait for expiry ended with the first
 shard. The test then restarts two copies. One that was stopped in mid-pass expires its other shards 1.2 s after the restart, which is after the test has
-taken its reference. That history was due. The cluster's clocks cannot cause expiry: `raiseFloor` reads only the vault's clock, and a commit time enters
+taken its reference. That history was due. The cluster's clocks cannot cause expiry: `raiseExpiryBoundary` reads only the vault's clock, and a commit time enters
 `FindOldestNeededImage` only under a `max`, where it can postpone it.
 
 **Fix.** The test waits until every shard has expired, and compares each shard's oldest time, which `vault status --json` now prints. That is stricter: the

@@ -100,7 +100,7 @@ The refusals of rule 14 overlap, and most need a state that a short run rarely r
 |---|---|---|
 | The base is missing | 1 of 93; 41 of 60 with a committed tail of one entry | That second mutant |
 | Unapplied entries are not in memory | 24 of 60 with none kept in memory | That mutant |
-| Unverified | 0 of 100; 0 of over 100 together with the missing base | `TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor` |
+| Unverified | 0 of 100; 0 of over 100 together with the missing base | `TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsRequiredPosition` |
 | Below the vote floor | 0 of 100, with the tail copy removed too | The same test |
 | Another hash; another epoch | Not tried: an epoch starts at other sequences, and retires the earlier replicas | `TestProbeReportsTheLogAboveItsBase`, `TestProbeIsRefusedInAnEndedEpoch` |
 | A change of the configuration, unapplied or applied | Not measured | `TestUnappliedLogIsRefusedWithAChangeOfTheConfiguration`, `TestProbeIsRefusedForABaseBeforeAChangeOfTheConfiguration` |

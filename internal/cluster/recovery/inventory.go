@@ -159,11 +159,11 @@ func hasState(replica *nodepb.InspectedReplica, placed *nodepb.GroupPlacement) b
 	return replica.GetAppliedIndex() >= max(placed.GetEpoch(), 1)
 }
 
-// meetsFloor reports whether the candidate's log is at least as new as the voter's vote floor.
-func meetsFloor(candidate, voter *nodepb.InspectedReplica) bool {
+// meetsRequiredPosition reports whether the candidate's log is at least as new as the voter's required position.
+func meetsRequiredPosition(candidate, voter *nodepb.InspectedReplica) bool {
 	return !getLastPosition(candidate).IsOlderThan(raftlog.Position{Index: voter.GetFloorIndex(), Term: voter.GetFloorTerm()})
 }
 
 func canVoteFor(voter, candidate *nodepb.InspectedReplica) bool {
-	return voter.GetVerified() && meetsFloor(candidate, voter)
+	return voter.GetVerified() && meetsRequiredPosition(candidate, voter)
 }

@@ -111,7 +111,7 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 		for _, witnessed := range answer.VaultPositions {
 			vaultCopies[witnessed.Witness] = true
 		}
-		if replica := answer.Replicas[group]; replica.GetOlderCopy() || !meetsFloor(survivor.Replicas[group], replica) {
+		if replica := answer.Replicas[group]; replica.GetOlderCopy() || !meetsRequiredPosition(survivor.Replicas[group], replica) {
 			witnesses["store:"+answer.Node.Name] = true
 		}
 	}
@@ -156,7 +156,7 @@ func (s inventory) staysWithoutQuorum(group uint32, placed *nodepb.GroupPlacemen
 	}
 	newest := s.findSurvivor(group).GetReplicas()[group]
 	return newest == nil || !s.canVerifyQuorum(group, placed, newest) ||
-		s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsFloor(newest, replica) })
+		s.hasReplica(group, func(replica *nodepb.InspectedReplica) bool { return !meetsRequiredPosition(newest, replica) })
 }
 
 // canVerifyQuorum reports whether a majority of the voters is verified, or will be by the stores that answered.

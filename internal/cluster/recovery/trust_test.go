@@ -14,11 +14,11 @@ import (
 func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 	const group = 1
 	threeVoters := []uint64{1, 2, 3}
-	buildAnswer := func(storeID uint64, voters []uint64, isVerified bool, floorIndex uint64) *nodepb.InspectGroupsResponse {
+	buildAnswer := func(storeID uint64, voters []uint64, isVerified bool, requiredIndex uint64) *nodepb.InspectGroupsResponse {
 		return &nodepb.InspectGroupsResponse{
 			Node: &nodepb.Node{Name: string(rune('a'+storeID-1)) + "1", StoreId: storeID},
 			Replicas: map[uint32]*nodepb.InspectedReplica{group: {
-				Verified: isVerified, AppliedIndex: 5, LastTerm: 2, LastIndex: 9, Voters: voters, FloorTerm: 2, FloorIndex: floorIndex,
+				Verified: isVerified, AppliedIndex: 5, LastTerm: 2, LastIndex: 9, Voters: voters, FloorTerm: 2, FloorIndex: requiredIndex,
 			}},
 		}
 	}
@@ -61,7 +61,7 @@ func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
 		"two logged voters are down":      {answers: inventory{logged(2, 1, 2, 4), rebooted(3)}},
 		"only a logged voter is down":     {answers: inventory{rebooted(1), logged(2, 1, 2, 4), rebooted(3)}, expected: true},
 		"the newest log is unreadable":    {answers: inventory{unreadable, rebooted(2)}},
-		"no log meets the floor": {
+		"no log meets the required position": {
 			answers: inventory{running(1), buildAnswer(2, threeVoters, true, 10), buildAnswer(3, threeVoters, true, 10)}, expected: true,
 		},
 	} {

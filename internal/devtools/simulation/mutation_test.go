@@ -228,7 +228,7 @@ var mutants = []mutant{
 		replace("raft/multiraft/disk_evidence.go", "return q.round == verificationRoundCount", "return true"),
 	},
 	{
-		"voter verified below a vote floor", "older-majority,kill", checker.Availability,
+		"voter verified below a required position", "older-majority,kill", checker.Availability,
 		slices.Concat(
 			replace("raft/multiraft/disk_tailcopy.go", "q.tail.isAbandoned ||", "true ||"),
 			replace("raft/multiraft/status.go", "s.Verified && !s.Recovering", "s.Verified"),

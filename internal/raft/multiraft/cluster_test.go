@@ -103,10 +103,10 @@ func (c *testCluster) bootstrap(group uint32, voters ...uint64) {
 		require.NoError(c.t, c.stores[id].host.Bootstrap(group, voters))
 	}
 	// Two voters can elect a leader while the third still needs replies from both. That leader's first entry then
-	// becomes its vote floor. Until it has the entry, it counts as the one failure that the group tolerates.
+	// becomes its required position. Until it has the entry, it counts as the one failure that the group tolerates.
 	for _, id := range voters {
 		replica := c.stores[id].host.Replica(group)
-		waitUntil(c.t, "the voter is verified and has reached its vote floor", func() bool { return replica.Status().HasVerifiedLog() })
+		waitUntil(c.t, "the voter is verified and has reached its required position", func() bool { return replica.Status().HasVerifiedLog() })
 	}
 }
 

@@ -141,7 +141,7 @@ func (q *verification) listVoters() []uint64 {
 }
 
 // listLogSources returns the stores whose logs cover what is or may still be committed: the voters, and a leader that has not
-// applied its removal yet. Another removed voter's uncommitted entries would make a vote floor that no candidate meets.
+// applied its removal yet. Another removed voter's uncommitted entries would make a required position that no candidate meets.
 func (q *verification) listLogSources() []uint64 {
 	sourceIDs := q.listVoters()
 	for storeID, report := range q.reports {
@@ -188,7 +188,7 @@ func (q *verification) isConfirmedNonVoter() bool {
 	return false
 }
 
-// conclude returns the hard state and vote floor with which the replica may start. The replica may
+// conclude returns the hard state and required position with which the replica may start. The replica may
 // have voted in the highest reported term, so its vote there is spent, on itself.
 func (q *verification) conclude(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
 	if state.Term < q.highestTerm || state.Vote == 0 {

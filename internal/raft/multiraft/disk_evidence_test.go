@@ -33,8 +33,8 @@ func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 
 	q.addReport(3, q.round, withEntry)
 	require.True(t, q.isComplete())
-	_, floor := q.conclude(raftlog.HardState{Term: 2, Vote: 2}, getReportedPosition(withoutEntry))
-	require.Equal(t, getReportedPosition(withEntry), floor)
+	_, required := q.conclude(raftlog.HardState{Term: 2, Vote: 2}, getReportedPosition(withoutEntry))
+	require.Equal(t, getReportedPosition(withEntry), required)
 }
 
 // Store 2 has won term 3 with a vote that store 1 has lost, and no log shows that term. A second vote in it could elect store 3.
@@ -52,7 +52,7 @@ func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
 }
 
 // Store 4 is a removed voter. Its last entry can commit only while it leads.
-func TestVoteFloorCoversARemovedVoterOnlyWhileItLeads(t *testing.T) {
+func TestRequiredPositionCoversARemovedVoterOnlyWhileItLeads(t *testing.T) {
 	for isLeading, expectedIndex := range map[bool]uint64{true: 6, false: 5} {
 		current, removed := buildTestReport(3, 2, 5), buildTestReport(3, 2, 6)
 		removed.Leading = isLeading

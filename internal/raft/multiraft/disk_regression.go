@@ -13,9 +13,9 @@ import (
 // etcd raft assumes that a member never loses what it has acknowledged. The functions in this file
 // let a replica whose disk is an older copy take part safely and catch up. They perform no I/O.
 
-// meetsVoteFloor reports whether the candidate's log is at least as new as floor.
-func meetsVoteFloor(request *raftpb.Message, floor raftlog.Position) bool {
-	return !raftlog.Position{Index: request.GetIndex(), Term: request.GetLogTerm()}.IsOlderThan(floor)
+// meetsRequiredPosition reports whether the candidate's log is at least as new as required.
+func meetsRequiredPosition(request *raftpb.Message, required raftlog.Position) bool {
+	return !raftlog.Position{Index: request.GetIndex(), Term: request.GetLogTerm()}.IsOlderThan(required)
 }
 
 // isCampaignMessage reports whether message is a pre-vote request or the candidate's pre-vote for

@@ -15,14 +15,14 @@ import (
 )
 
 // The newest log that a verification finds may end in entries that no other store has. The replica cannot rule out that it
-// had acknowledged them, and a vote floor at their end would let only that store be elected. So a voter copies them
+// had acknowledged them, and a required position at their end would let only that store be elected. So a voter copies them
 // before it counts as verified. Taking a suffix of a newer log is a delayed append from the leader of that log's last
 // term, whose log has every committed entry that the replica had.
 
 const (
 	// tailChunkBytes bounds one ReadLog response, unless it has a single entry.
 	tailChunkBytes = 4 << 20
-	// maxTailCopyBytes exceeds what a leader leaves uncommitted. A replica that is further behind keeps a vote floor
+	// maxTailCopyBytes exceeds what a leader leaves uncommitted. A replica that is further behind keeps a required position
 	// until a leader has brought it up to date; see Status.HasVerifiedLog.
 	maxTailCopyBytes = 2 * maxUnappliedProposalBytes
 )

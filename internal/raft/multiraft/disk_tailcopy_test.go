@@ -61,9 +61,9 @@ func (c *testCluster) cutPowerWhenApplied(s *testStore) (lastIndex uint64) {
 	return lastIndex
 }
 
-// Store 3 can copy no tail, so it takes part below its vote floor. It could not vote for a store that lacks the end of
+// Store 3 can copy no tail, so it takes part below its required position. It could not vote for a store that lacks the end of
 // the newest log, and may have acknowledged entries that it does not have.
-func TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor(t *testing.T) {
+func TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsRequiredPosition(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, retainLittle)
 	rebooted := c.stores[3]
@@ -85,7 +85,7 @@ func TestVoterThatNeedsASnapshotVouchesForItsLogOnlyAtItsVoteFloor(t *testing.T)
 	c.stores[1].start()
 	c.stores[2].start()
 	waitUntil(t, "store 3 takes part in the group", rebooted.getReplica().IsVerified)
-	require.Equal(t, []bool{false, false}, isVouching(), "below the vote floor")
+	require.Equal(t, []bool{false, false}, isVouching(), "below the required position")
 
 	c.setStarved(false)
 	waitUntil(t, "store 3 has caught up", func() bool { return slices.Equal(isVouching(), []bool{true, true}) })

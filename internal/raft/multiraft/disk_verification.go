@@ -64,19 +64,19 @@ func (r *Replica) isIntactIn(incarnation uint64) bool {
 	return r.record.Seal == nil && (r.record.VerifiedEpoch == incarnation || len(r.record.BootstrapVoters) > 0 && r.host.incarnations.first == incarnation)
 }
 
-// getVoteFloor requires the replica's mutex.
-func (r *Replica) getVoteFloor() raftlog.Position {
+// getRequiredPosition requires the replica's mutex.
+func (r *Replica) getRequiredPosition() raftlog.Position {
 	return raftlog.Position{Index: r.record.FloorIndex, Term: r.record.FloorTerm}
 }
 
 // storeVerification starts Raft once the result of the verification is durable. It requires the replica's mutex.
 func (v *diskVerifier) storeVerification() {
 	r := v.replica
-	hardState, floor := r.log.HardState(), r.getVoteFloor()
+	hardState, required := r.log.HardState(), r.getRequiredPosition()
 	if !v.verification.canResume() {
-		hardState, floor = v.verification.conclude(hardState, r.log.LastPosition())
+		hardState, required = v.verification.conclude(hardState, r.log.LastPosition())
 	}
-	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, floor.Index, floor.Term
+	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, required.Index, required.Term
 	v.verification, v.startTime, r.record.Seal = nil, time.Time{}, nil
 	metadata, err := r.record.MarshalVT()
 	if err == nil {
@@ -253,7 +253,7 @@ func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*node
 }
 
 // inspectReplicas reports durable state that covers every message sent before the call. Reporting an
-// entry that a crash could still erase would leave the asker with a floor that no log meets.
+// entry that a crash could still erase would leave the asker with a required position that no log meets.
 func (h *Host) inspectReplicas(groups []uint32) ([]*nodepb.ReplicaReport, error) {
 	for _, group := range groups {
 		if r := h.Replica(group); r != nil {
@@ -304,8 +304,8 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 	if err != nil {
 		return nil, err
 	}
-	if floor := (raftlog.Position{Index: record.FloorIndex, Term: record.FloorTerm}); last.IsOlderThan(floor) {
-		last = floor
+	if required := (raftlog.Position{Index: record.FloorIndex, Term: record.FloorTerm}); last.IsOlderThan(required) {
+		last = required
 	}
 	report := &nodepb.ReplicaReport{
 		Term: log.HardState().Term, LogTerm: last.Term, LogIndex: last.Index, Pending: pending,

@@ -164,8 +164,8 @@ func (e *elector) estimateVoteLatency() time.Duration {
 
 func (e *elector) mayCampaign() bool {
 	r := e.replica
-	// A candidate votes for itself, so the vote floor applies to its own log.
-	if r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
+	// A candidate votes for itself, so the required position applies to its own log.
+	if r.log.LastPosition().IsOlderThan(r.getRequiredPosition()) {
 		return false
 	}
 	// A new leader serves nothing until it has applied its log.

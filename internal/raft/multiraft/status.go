@@ -38,7 +38,7 @@ type Status struct {
 }
 
 // HasVerifiedLog reports whether the log has every entry that the replica may have acknowledged. A majority of such
-// voters can elect a leader, since the newest of their logs meets each of their vote floors.
+// voters can elect a leader, since the newest of their logs meets each of their required positions.
 func (s Status) HasVerifiedLog() bool { return s.Verified && !s.Recovering }
 
 // HasHistory is false for a replica that has only been created or bootstrapped.
@@ -112,7 +112,7 @@ func (r *Replica) Status() Status {
 		AppliedIndex:  r.applied.Index,
 		Verified:      r.node != nil,
 		Diverged:      r.isDiverged,
-		Recovering:    last.IsOlderThan(r.getVoteFloor()),
+		Recovering:    last.IsOlderThan(r.getRequiredPosition()),
 	}
 	if r.verifier.verification != nil {
 		status.AwaitedStores = r.verifier.verification.listAwaitedStores()

@@ -62,10 +62,10 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		return !r.writer.isInstalling && r.host.log.QueuedBytes() <= maxQueuedLogBytes
 	case raftpb.MsgVote:
-		return meetsVoteFloor(message, r.getVoteFloor())
+		return meetsRequiredPosition(message, r.getRequiredPosition())
 	case raftpb.MsgPreVote:
 		r.commitByPreVote(message)
-		return meetsVoteFloor(message, r.getVoteFloor()) && r.elector.admitPreVote(message)
+		return meetsRequiredPosition(message, r.getRequiredPosition()) && r.elector.admitPreVote(message)
 	case raftpb.MsgPreVoteResp:
 		r.commitByPreVote(message)
 		return r.elector.admitPreVoteResponse(message)

@@ -92,7 +92,7 @@ func (r *Replica) ReadUnappliedLog() (UnappliedLog, bool) {
 	r.mutex.uncounted.Lock()
 	defer r.mutex.uncounted.Unlock()
 	u, applied := &r.unapplied, r.applied
-	if r.node == nil || applied.Index+uint64(len(u.entries)) != r.lastIndex || u.changeIndex > applied.Index || r.log.LastPosition().IsOlderThan(r.getVoteFloor()) {
+	if r.node == nil || applied.Index+uint64(len(u.entries)) != r.lastIndex || u.changeIndex > applied.Index || r.log.LastPosition().IsOlderThan(r.getRequiredPosition()) {
 		return UnappliedLog{}, false
 	}
 	log := UnappliedLog{Entries: u.entries, AppliedIndex: applied.Index, AppliedTerm: applied.Term, LastTerm: applied.Term, Configuration: applied.Configuration}

@@ -124,13 +124,13 @@ func (a *auditor) addSegment(descriptor *vaultpb.Segment) error {
 }
 
 // removeDamage reduces state, which may be newer than the audited one, to what a run over the whole chain
-// found intact. The floor and the head stay, as empty extents if need be, so every loss is an exact gap.
+// found intact. The expiry boundary and the head stay, as empty extents if need be, so every loss is an exact gap.
 func (a *auditor) removeDamage(state *vaultpb.ShardState) {
-	floor, head := getFloor(a.state), getHead(a.state)
+	boundary, head := getExpiryBoundary(a.state), getHead(a.state)
 	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool {
 		return hasImage(a.state, image.GetId()) && a.imageSegments[image.GetId()] < image.GetSegmentCount()
 	})
-	extents := addExtent(clipExtents(a.extents, floor), floor, floor)
+	extents := addExtent(clipExtents(a.extents, boundary), boundary, boundary)
 	for _, newer := range clipExtents(state.GetExtents(), head) {
 		extents = addExtent(extents, newer.GetAfter(), newer.GetLast())
 	}
@@ -228,7 +228,7 @@ func isSegmentNeeded(state *vaultpb.ShardState, descriptor *vaultpb.Segment) boo
 	if descriptor.GetImageId() != 0 {
 		return hasImage(state, descriptor.GetImageId())
 	}
-	return descriptor.GetLast().GetSequence() > getFloor(state).GetSequence()
+	return descriptor.GetLast().GetSequence() > getExpiryBoundary(state).GetSequence()
 }
 
 func readVerifiedSegment(ctx context.Context, store objectstore.Store, descriptor *vaultpb.Segment) ([]byte, error) {

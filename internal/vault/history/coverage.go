@@ -91,8 +91,10 @@ func getHead(state *vaultpb.ShardState) *logentry.Position {
 	return state.GetExtents()[len(state.GetExtents())-1].GetLast()
 }
 
-// getFloor returns the position below which history has expired.
-func getFloor(state *vaultpb.ShardState) *logentry.Position { return state.GetExtents()[0].GetAfter() }
+// getExpiryBoundary returns the position below which history has expired.
+func getExpiryBoundary(state *vaultpb.ShardState) *logentry.Position {
+	return state.GetExtents()[0].GetAfter()
+}
 
 func containsSequence(extent *vaultpb.Extent, sequence uint64) bool {
 	return extent.GetAfter().GetSequence() <= sequence && sequence <= extent.GetLast().GetSequence()
@@ -203,13 +205,13 @@ func addExtent(extents []*vaultpb.Extent, after, last *logentry.Position) []*vau
 	return merged
 }
 
-// clipExtents returns the parts of extents at or after floor.
-func clipExtents(extents []*vaultpb.Extent, floor *logentry.Position) []*vaultpb.Extent {
+// clipExtents returns the parts of extents at or after boundary.
+func clipExtents(extents []*vaultpb.Extent, boundary *logentry.Position) []*vaultpb.Extent {
 	var clipped []*vaultpb.Extent
 	for _, extent := range extents {
-		if containsSequence(extent, floor.GetSequence()) {
-			clipped = append(clipped, &vaultpb.Extent{After: floor, Last: extent.GetLast()})
-		} else if extent.GetAfter().GetSequence() > floor.GetSequence() {
+		if containsSequence(extent, boundary.GetSequence()) {
+			clipped = append(clipped, &vaultpb.Extent{After: boundary, Last: extent.GetLast()})
+		} else if extent.GetAfter().GetSequence() > boundary.GetSequence() {
 			clipped = append(clipped, extent)
 		}
 	}

@@ -77,7 +77,7 @@ func (r *Reader) scanRows(ctx context.Context, keys keyRange, sequences []uint64
 	}
 	c := &cursor{iterator: iterator, end: keys.end}
 	defer c.close()
-	if len(sequences) > 0 && needed.first < getFloor(r.GetState()).GetSequence() {
+	if len(sequences) > 0 && needed.first < getExpiryBoundary(r.GetState()).GetSequence() {
 		return fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequences[0])
 	}
 	return c.visitRows(ctx, snapshots, visit)

@@ -43,47 +43,47 @@ func (e *expirer) EnforceRetention(ctx context.Context) error {
 	// Each step runs even if another fails: deleting is what frees a full disk. Locking and pruning are slow and do not
 	// change the state, so backfills do not wait for them.
 	e.maintenanceMutex.Lock()
-	err := errors.Join(e.raiseFloor(ctx), e.deleteExpiredObjects(ctx))
+	err := errors.Join(e.raiseExpiryBoundary(ctx), e.deleteExpiredObjects(ctx))
 	e.maintenanceMutex.Unlock()
 	return errors.Join(err, e.locks.extendLocks(ctx), e.pruneIndex(ctx))
 }
 
-func (e *expirer) raiseFloor(ctx context.Context) error {
+func (e *expirer) raiseExpiryBoundary(ctx context.Context) error {
 	state, last := e.chain.getCommitted()
 	now, jumped := e.chain.guard.Observe()
 	if jumped && !state.GetClockUnconfirmed() {
 		e.logger.Error("the clock has jumped; expiry is suspended until an operator confirms it")
 		return e.chain.commitState(ctx, func(*vaultpb.ShardState) error { return nil })
 	}
-	floor := e.findFloor(state, now)
-	if floor.GetSequence() <= getFloor(state).GetSequence() {
+	boundary := e.findExpiryBoundary(state, now)
+	if boundary.GetSequence() <= getExpiryBoundary(state).GetSequence() {
 		return nil
 	}
 	if err := e.archive.checkPolicyIsKnown(); err != nil {
 		return err
 	}
-	first, err := e.findFirstNeededManifest(ctx, state, last, floor)
+	first, err := e.findFirstNeededManifest(ctx, state, last, boundary)
 	if err != nil {
 		return err
 	}
 	return e.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
-		// The policy or the clock may have changed since the floor was chosen.
+		// The policy or the clock may have changed since the expiry boundary was chosen.
 		now, jumped := e.chain.guard.Observe()
-		if !jumped && e.findFloor(state, now).GetSequence() == floor.GetSequence() {
-			expireState(state, floor, first)
+		if !jumped && e.findExpiryBoundary(state, now).GetSequence() == boundary.GetSequence() {
+			expireState(state, boundary, first)
 		}
 		return nil
 	})
 }
 
-// findFirstNeededManifest returns the oldest manifest, at most last, whose segment may not be below floor. That includes
-// a lost one that may become readable again, unless a later segment is below floor.
-func (e *expirer) findFirstNeededManifest(ctx context.Context, state *vaultpb.ShardState, last uint64, floor *logentry.Position) (uint64, error) {
+// findFirstNeededManifest returns the oldest manifest, at most last, whose segment may not be below boundary. That includes
+// a lost one that may become readable again, unless a later segment is below boundary.
+func (e *expirer) findFirstNeededManifest(ctx context.Context, state *vaultpb.ShardState, last uint64, boundary *logentry.Position) (uint64, error) {
 	first := state.GetFirstManifest()
 	for number := first; number < last; number++ {
 		switch manifest, err := e.options.readManifest(ctx, e.number, number); {
 		case err != nil && isManifestLost(state, number):
-		case err != nil || !isSegmentBelow(manifest.GetSegment(), floor):
+		case err != nil || !isSegmentBelow(manifest.GetSegment(), boundary):
 			return first, err
 		case number == first || manifest.GetSegment() != nil:
 			first = number + 1
@@ -92,9 +92,9 @@ func (e *expirer) findFirstNeededManifest(ctx context.Context, state *vaultpb.Sh
 	return first, nil
 }
 
-// findFloor returns the position below which history may expire, or nil. It takes now, a time from the guard, for as
+// findExpiryBoundary returns the position below which history may expire, or nil. It takes now, a time from the guard, for as
 // early as it can truly be.
-func (e *expirer) findFloor(state *vaultpb.ShardState, now time.Time) *logentry.Position {
+func (e *expirer) findExpiryBoundary(state *vaultpb.ShardState, now time.Time) *logentry.Position {
 	now = now.Add(-e.chain.guard.GetUnmeasuredAdvance())
 	if e.archive.getNeededTime != nil {
 		if needed, duration := e.archive.getNeededTime(), time.Duration(state.GetRetention()); !needed.IsZero() && now.Sub(needed) > duration {
@@ -108,16 +108,16 @@ func (e *expirer) findFloor(state *vaultpb.ShardState, now time.Time) *logentry.
 // first EnforceRetention.
 func (a *Archive) KeepHistoryFrom(getNeededTime func() time.Time) { a.getNeededTime = getNeededTime }
 
-func isSegmentBelow(descriptor *vaultpb.Segment, floor *logentry.Position) bool {
+func isSegmentBelow(descriptor *vaultpb.Segment, boundary *logentry.Position) bool {
 	last := descriptor.GetLast().GetSequence()
-	return last < floor.GetSequence() || last == floor.GetSequence() && descriptor.GetImageId() == 0
+	return last < boundary.GetSequence() || last == boundary.GetSequence() && descriptor.GetImageId() == 0
 }
 
-func expireState(state *vaultpb.ShardState, floor *logentry.Position, firstManifest uint64) {
-	state.FirstManifest, state.Extents = firstManifest, clipExtents(state.GetExtents(), floor)
-	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetPosition().GetSequence() < floor.GetSequence() })
-	state.PermanentGaps = slices.DeleteFunc(state.GetPermanentGaps(), func(gap *vaultpb.PermanentGap) bool { return gap.GetLast().GetSequence() <= floor.GetSequence() })
-	state.ClockMismatches = slices.DeleteFunc(state.GetClockMismatches(), func(mismatch *vaultpb.ClockMismatch) bool { return mismatch.GetEndTime() <= floor.GetCommitTime() })
+func expireState(state *vaultpb.ShardState, boundary *logentry.Position, firstManifest uint64) {
+	state.FirstManifest, state.Extents = firstManifest, clipExtents(state.GetExtents(), boundary)
+	state.Images = slices.DeleteFunc(state.GetImages(), func(image *vaultpb.Image) bool { return image.GetPosition().GetSequence() < boundary.GetSequence() })
+	state.PermanentGaps = slices.DeleteFunc(state.GetPermanentGaps(), func(gap *vaultpb.PermanentGap) bool { return gap.GetLast().GetSequence() <= boundary.GetSequence() })
+	state.ClockMismatches = slices.DeleteFunc(state.GetClockMismatches(), func(mismatch *vaultpb.ClockMismatch) bool { return mismatch.GetEndTime() <= boundary.GetCommitTime() })
 	state.LostManifests = slices.DeleteFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool { return lost.GetLast() < firstManifest })
 }
 
@@ -175,16 +175,16 @@ func (e *expirer) deleteManifest(ctx context.Context, manifest *signedManifest) 
 	return e.chain.visitObjects(manifest, func(object objectstore.Object) error { return e.options.Store.DeleteExpired(ctx, object) })
 }
 
-// pruneIndex deletes the local records below the floor, in one pass over the shard's keys.
+// pruneIndex deletes the local records below the expiry boundary, in one pass over the shard's keys.
 func (e *expirer) pruneIndex(ctx context.Context) error {
-	index, floor := e.archive.index, getFloor(e.chain.getState()).GetSequence()
-	if pruned, err := index.getCounter(e.number, counterPrunedSequence); err != nil || pruned >= floor {
+	index, boundary := e.archive.index, getExpiryBoundary(e.chain.getState()).GetSequence()
+	if pruned, err := index.getCounter(e.number, counterPrunedSequence); err != nil || pruned >= boundary {
 		return err
 	}
-	if err := e.archive.deleteRecords(ctx, e.number, tableSegments, func(key, _ []byte) bool { return decodeKeySequence(key) < floor }); err != nil {
+	if err := e.archive.deleteRecords(ctx, e.number, tableSegments, func(key, _ []byte) bool { return decodeKeySequence(key) < boundary }); err != nil {
 		return err
 	}
-	return index.setCounter(e.number, counterPrunedSequence, floor)
+	return index.setCounter(e.number, counterPrunedSequence, boundary)
 }
 
 // deleteRecords deletes the selected records of a shard's tables below endTable from the local index.

@@ -182,10 +182,10 @@ func (h *faultyHistory) requireRestore(states map[uint64]map[string]string, from
 
 // requireEntries checks each entry's bytes and time, and the sums of the timeline.
 func (h *faultyHistory) requireEntries(replay *segmentReplay) {
-	floor := h.shard.GetState().GetExtents()[0].GetAfter().GetSequence()
+	boundary := h.shard.GetState().GetExtents()[0].GetAfter().GetSequence()
 	expected, counts := map[string]uint64{}, map[string]uint64{}
 	for sequence, entry := range replay.entries {
-		if sequence <= floor {
+		if sequence <= boundary {
 			continue
 		}
 		entries, err := h.shard.ReadEntries(h.Context(), sequence)
@@ -203,11 +203,11 @@ func (h *faultyHistory) requireEntries(replay *segmentReplay) {
 }
 
 func (h *faultyHistory) requireKeyHistory(replay *segmentReplay, key []byte) {
-	floor := h.shard.GetState().GetExtents()[0].GetAfter().GetSequence()
+	boundary := h.shard.GetState().GetExtents()[0].GetAfter().GetSequence()
 	versions := collect(h, h.shard.ScanKeyHistoryForward(h.Context(), key))
 	var expected, sequences []uint64
 	for _, sequence := range slices.Sorted(maps.Keys(replay.entries)) {
-		if sequence > floor && slices.ContainsFunc(replay.entries[sequence].GetMutations(), func(mutation *logentry.Mutation) bool { return slices.Equal(mutation.GetKey(), key) }) {
+		if sequence > boundary && slices.ContainsFunc(replay.entries[sequence].GetMutations(), func(mutation *logentry.Mutation) bool { return slices.Equal(mutation.GetKey(), key) }) {
 			expected = append(expected, sequence)
 		}
 	}

@@ -20,7 +20,7 @@ type intervalBuilder struct {
 }
 
 func newIntervalBuilder(base shardContext, state *vaultpb.ShardState, manifests manifestRange) *intervalBuilder {
-	interval := &vaultpb.IndexInterval{FirstManifest: manifests.first, LastManifest: manifests.last, FloorSequence: getFloor(state).GetSequence()}
+	interval := &vaultpb.IndexInterval{FirstManifest: manifests.first, LastManifest: manifests.last, FloorSequence: getExpiryBoundary(state).GetSequence()}
 	for number := manifests.first; number <= manifests.last; number++ {
 		if !isManifestNeeded(state, number) {
 			interval.OmittedManifests = append(interval.OmittedManifests, number)
@@ -35,7 +35,7 @@ func isManifestNeeded(state *vaultpb.ShardState, number uint64) bool {
 
 // omitsNeededSegments reports whether state needs a segment that was not needed when the file of interval was built.
 func omitsNeededSegments(state *vaultpb.ShardState, interval *vaultpb.IndexInterval) bool {
-	return getFloor(state).GetSequence() < interval.GetFloorSequence() ||
+	return getExpiryBoundary(state).GetSequence() < interval.GetFloorSequence() ||
 		slices.ContainsFunc(interval.GetOmittedManifests(), func(number uint64) bool { return isManifestNeeded(state, number) }) ||
 		slices.ContainsFunc(interval.GetOmittedImageIds(), func(id uint64) bool { return hasImage(state, id) })
 }

@@ -29,7 +29,7 @@ func (f *fixture) replaySegments() *segmentReplay {
 		manifests = append(manifests, manifest)
 	}
 	state := manifests[len(manifests)-1].GetState()
-	floor := state.GetExtents()[0].GetAfter().GetSequence()
+	boundary := state.GetExtents()[0].GetAfter().GetSequence()
 	replay, imageRows := &segmentReplay{images: map[uint64]map[string]string{}, entries: map[uint64]*logentry.Entry{}}, map[uint64]map[string]string{}
 	for _, image := range state.GetImages() {
 		imageRows[image.GetId()] = map[string]string{}
@@ -39,7 +39,7 @@ func (f *fixture) replaySegments() *segmentReplay {
 		number, descriptor := manifest.GetNumber(), manifest.GetSegment()
 		isLost := slices.ContainsFunc(state.GetLostManifests(), func(lost *vaultpb.NumberRange) bool { return lost.GetFirst() <= number && number <= lost.GetLast() })
 		rows := imageRows[descriptor.GetImageId()]
-		isNeeded := rows != nil && descriptor.GetImageId() != 0 || descriptor.GetImageId() == 0 && descriptor.GetLast().GetSequence() > floor
+		isNeeded := rows != nil && descriptor.GetImageId() != 0 || descriptor.GetImageId() == 0 && descriptor.GetLast().GetSequence() > boundary
 		if isLost || !isNeeded {
 			continue
 		}

@@ -118,7 +118,7 @@ func (r *Reader) SumActivity(ctx context.Context, query ActivityQuery, visit fun
 // selectSummaries returns the files that overlap ranges and all of whose entries state still has, and those entries in ascending order.
 func (r *Reader) selectSummaries(state *vaultpb.ShardState, ranges []sequenceRange) (files []*intervalFile, summarized []sequenceRange) {
 	for _, file := range r.segments.listFiles() {
-		isUsable, previousCount := slices.ContainsFunc(ranges, file.entries.overlaps) && file.entries.first > getFloor(state).GetSequence(), len(summarized)
+		isUsable, previousCount := slices.ContainsFunc(ranges, file.entries.overlaps) && file.entries.first > getExpiryBoundary(state).GetSequence(), len(summarized)
 		for _, indexed := range file.Interval.GetSegments() {
 			if isUsable && indexed.GetImageId() == 0 {
 				isUsable, summarized = !isSegmentHidden(state, indexed), append(summarized, sequenceRange{indexed.GetAfterSequence() + 1, indexed.GetLastSequence()})

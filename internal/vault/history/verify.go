@@ -195,7 +195,7 @@ func (v *verifier) newRepairingAuditor(ctx context.Context, state *vaultpb.Shard
 			return err
 		}
 		return v.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
-			count, err := v.repairFrameRecords(descriptor.GetHeader(), frame, getFloor(state).GetSequence())
+			count, err := v.repairFrameRecords(descriptor.GetHeader(), frame, getExpiryBoundary(state).GetSequence())
 			*repairedCount += count
 			return err
 		})
@@ -220,7 +220,7 @@ func (v *verifier) deleteForgedRecords(ctx context.Context) (deletedCount int64,
 }
 
 // repairFrameRecords rewrites the unexpired index records of a frame that differ from the derived ones.
-func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, floor uint64) (repairedCount int64, err error) {
+func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decodedFrame, boundary uint64) (repairedCount int64, err error) {
 	index := v.archive.index
 	records, err := deriveRecords(index.cipher, header, frame)
 	if err != nil {
@@ -231,7 +231,7 @@ func (v *verifier) repairFrameRecords(header *vaultpb.SegmentHeader, frame decod
 		return 0, err
 	}
 	for _, record := range records {
-		if err != nil || decodeKeySequence(record.key) < floor {
+		if err != nil || decodeKeySequence(record.key) < boundary {
 			continue
 		}
 		if !iterator.SeekGE(record.key) || !bytes.Equal(iterator.Key(), record.key) || !bytes.Equal(iterator.Value(), record.value) {

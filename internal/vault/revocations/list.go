@@ -116,13 +116,13 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRe
 
 func (l *revocationLister) hasGap() bool {
 	start, end := l.request.GetStartTime().AsTime(), l.request.GetEndTime().AsTime()
-	floor := l.shard.GetState().GetExtents()[0].GetAfter()
+	boundary := l.shard.GetState().GetExtents()[0].GetAfter()
 	// Entries without a base do not tell a record's creation from its update.
 	gaps := l.shard.ListGaps()
 	for _, extent := range l.shard.ListUnbasedExtents() {
 		gaps = append(gaps, history.Gap{After: extent.GetAfter(), Last: extent.GetLast()})
 	}
-	return floor.GetSequence() > 0 && time.Unix(0, floor.GetCommitTime()).After(start) ||
+	return boundary.GetSequence() > 0 && time.Unix(0, boundary.GetCommitTime()).After(start) ||
 		slices.ContainsFunc(gaps, func(gap history.Gap) bool {
 			return !time.Unix(0, gap.Last.GetCommitTime()).Before(start) && time.Unix(0, gap.After.GetCommitTime()).Before(end)
 		})
