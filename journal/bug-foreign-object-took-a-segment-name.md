@@ -8,6 +8,6 @@
 
 **Fix.** If the name holds other content, the node uploads under a random suffix, and signs that in the segment's descriptor.
 
-**Test.** `TestForeignObjectUnderAFailedUploadsNameStopsNoSeal`, with a directory store.
+**Test.** `TestForeignObjectUnderAFailedUploadsNameStopsNoFinalization`, with a directory store.
 
 **Cost.** One manifest field. An earlier release would report such a segment as damaged. The foreign object is logged and stays.

@@ -142,7 +142,7 @@ func (h *harness) write(entryCount int) {
 	}
 }
 
-// writeSegment commits entries and waits until the nodes have sealed them.
+// writeSegment commits entries and waits until the nodes have finalized them.
 func (h *harness) writeSegment(entryCount int, names ...string) {
 	h.write(entryCount)
 	for _, name := range names {

@@ -30,7 +30,7 @@ func createBucketStorage(t *testing.T, server *objectstoretest.MinIO) setup.S3St
 	return setup.S3Storage{Endpoint: server.Endpoint, Region: objectstoretest.Region, Bucket: server.CreateBucket(t), CredentialsFile: server.CredentialsFile}
 }
 
-// startOnlyCopy returns a running node a1 with three sealed segments of each shard. No store has those of shard 0.
+// startOnlyCopy returns a running node a1 with three finalized segments of each shard. No store has those of shard 0.
 func startOnlyCopy(t *testing.T, storage setup.S3Storage) *harness {
 	h := prepareHarness(t, testShardCount, "a1")
 	h.clock.Jump(time.Since(h.clock.Now()))

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// sealInterval is how long a segment stays open, and so how long entries are on the local disk only.
-	sealInterval = 15 * time.Second
-	// sealJitter shortens that at random, so that the shards do not seal together.
-	sealJitter = 3 * time.Second
+	// finalizeInterval is how long a segment stays open, and so how long entries are on the local disk only.
+	finalizeInterval = 15 * time.Second
+	// finalizeJitter shortens that at random, so that the shards do not finalize together.
+	finalizeJitter = 3 * time.Second
 	// maxSequence leaves room for the flag in a stamp.
 	maxSequence = math.MaxInt64 >> 1
 )
@@ -35,13 +35,13 @@ type headWriter struct {
 // not extend the chain, it keeps those before it and returns ErrFork.
 func (w *headWriter) Append(ctx context.Context, encodedEntries [][]byte) error {
 	// The chain is checked first, so that a full disk does not hide a fork.
-	sealErr := w.SealIfDue(ctx)
+	finalizeErr := w.FinalizeIfDue(ctx)
 	head := getHead(w.chain.getState())
 	if w.head != nil {
 		head = w.head.descriptor.GetLast()
 	}
 	entries, last, chainErr := decodeChain(head, encodedEntries)
-	if err := errors.Join(sealErr, w.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
+	if err := errors.Join(finalizeErr, w.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
 		return errors.Join(chainErr, err)
 	}
 	if w.head == nil {
@@ -55,7 +55,7 @@ func (w *headWriter) Append(ctx context.Context, encodedEntries [][]byte) error 
 	}
 	w.recent.addEntries(head, entries, last)
 	w.archive.growth.addEntries(w.archive.options.Clock.Now(), entries, encodedEntries)
-	w.chain.setUnsealed(w.head.describeEntries())
+	w.chain.setUnfinalized(w.head.describeEntries())
 	return chainErr
 }
 
@@ -70,24 +70,24 @@ func (w *headWriter) RequestAppend() {
 // GetAppendRequests returns the channel that has a value after RequestAppend.
 func (w *headWriter) GetAppendRequests() <-chan struct{} { return w.appendRequests }
 
-// SealIfDue seals the open segment if it is large or old, or a write to it has failed.
-func (w *headWriter) SealIfDue(ctx context.Context) error {
-	if w.head != nil && (w.head.file == nil || w.head.isFull() || w.options.Clock.Monotonic() >= w.head.sealTime) {
-		return w.Seal(ctx)
+// FinalizeIfDue finalizes the open segment if it is large or old, or a write to it has failed.
+func (w *headWriter) FinalizeIfDue(ctx context.Context) error {
+	if w.head != nil && (w.head.file == nil || w.head.isFull() || w.options.Clock.Monotonic() >= w.head.finalizeTime) {
+		return w.Finalize(ctx)
 	}
 	return nil
 }
 
-// Seal moves the open segment, if any, to the object store and lists it in a manifest.
-func (w *headWriter) Seal(ctx context.Context) error {
+// Finalize moves the open segment, if any, to the object store and lists it in a manifest.
+func (w *headWriter) Finalize(ctx context.Context) error {
 	if w.head == nil {
 		return nil
 	}
-	if err := w.head.seal(ctx); err != nil {
+	if err := w.head.finalize(ctx); err != nil {
 		return err
 	}
 	w.head = nil
-	w.chain.setUnsealed(nil)
+	w.chain.setUnfinalized(nil)
 	return nil
 }
 

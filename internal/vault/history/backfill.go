@@ -27,7 +27,7 @@ func (e *StagingLimitError) Error() string {
 }
 
 // Backfill fills the gap that starts after afterSequence from batches of consecutive encoded entries, and stops
-// reading at its end. Only the last entry's hash can prove a source forked, so nothing is indexed or sealed before
+// reading at its end. Only the last entry's hash can prove a source forked, so nothing is indexed or finalized before
 // the batches end. After ErrFork it keeps nothing; after any other error, the entries before it. It also stops, without an
 // error, when the entries take half of the free space that ingest has left.
 func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
@@ -181,7 +181,7 @@ func (f *gapFiller) commit(ctx context.Context) error {
 			err = options.scanFrames(ctx, staged.descriptor.GetHeader(), content, staged.descriptor.GetEndOffset(), true, staged.addFrame)
 		}
 		if err == nil {
-			err = staged.seal(ctx)
+			err = staged.finalize(ctx)
 		}
 		if err != nil {
 			return err

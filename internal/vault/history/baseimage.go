@@ -34,13 +34,13 @@ func (r *Reader) ListUnverifiedIntervals() (unverified []Interval) {
 	return unverified
 }
 
-// IsSealedThrough reports whether a manifest lists the head at sequence or a later one.
-func (r *Reader) IsSealedThrough(sequence uint64) bool {
+// IsFinalizedThrough reports whether a manifest lists the head at sequence or a later one.
+func (r *Reader) IsFinalizedThrough(sequence uint64) bool {
 	committed, _ := r.chain.getCommitted()
 	return getHead(committed).GetSequence() >= sequence
 }
 
-// AddCheckedBase stores an image on which two stores agree, at a sealed position whose state is not checked. The later states
+// AddCheckedBase stores an image on which two stores agree, at a finalized position whose state is not checked. The later states
 // then rest on it, and the earlier ones stay as they are. It fails with ErrRedundantImage for a checked state.
 func (s *Shard) AddCheckedBase(ctx context.Context, content ImageContent) error {
 	s.maintenanceMutex.Lock()
@@ -49,7 +49,7 @@ func (s *Shard) AddCheckedBase(ctx context.Context, content ImageContent) error 
 		return err
 	}
 	switch sequence := content.Position.GetSequence(); {
-	case !s.IsSealedThrough(sequence):
+	case !s.IsFinalizedThrough(sequence):
 		return fmt.Errorf("%w: sequence=%d is not sealed yet", ErrNotCovered, sequence)
 	case s.IsStateChecked(sequence):
 		return fmt.Errorf("add image: sequence=%d: %w", sequence, ErrRedundantImage)

@@ -60,7 +60,7 @@ func (f *fixture) appendAll(frameEntryCount int) {
 	for entries := range slices.Chunk(f.log.Entries, frameEntryCount) {
 		require.NoError(f, f.shard.Append(f.Context(), entries))
 	}
-	require.NoError(f, f.shard.Seal(f.Context()))
+	require.NoError(f, f.shard.Finalize(f.Context()))
 }
 
 func readCPUTime(b *testing.B) time.Duration {

@@ -40,11 +40,11 @@ type manifestChain struct {
 	nextNumber  uint64
 	uncertain   *signedManifest
 
-	// state is committed plus unsealed. Writers hold stateMutex.
-	stateMutex sync.Mutex
-	committed  *vaultpb.ShardState
-	unsealed   *vaultpb.ShardState
-	state      atomic.Pointer[vaultpb.ShardState]
+	// state is committed plus unfinalized. Writers hold stateMutex.
+	stateMutex  sync.Mutex
+	committed   *vaultpb.ShardState
+	unfinalized *vaultpb.ShardState
+	state       atomic.Pointer[vaultpb.ShardState]
 }
 
 func (c *manifestChain) commitState(ctx context.Context, update func(*vaultpb.ShardState) error) error {
@@ -132,20 +132,20 @@ func (c *manifestChain) storeManifest(ctx context.Context, manifest *signedManif
 
 func (c *manifestChain) getState() *vaultpb.ShardState { return c.state.Load() }
 
-// setUnsealed replaces the durable entries that no manifest lists. unsealed is nil or an argument of mergeEntries.
-func (c *manifestChain) setUnsealed(unsealed *vaultpb.ShardState) {
-	c.publishState(func() { c.unsealed = unsealed })
+// setUnfinalized replaces the durable entries that no manifest lists. unfinalized is nil or an argument of mergeEntries.
+func (c *manifestChain) setUnfinalized(unfinalized *vaultpb.ShardState) {
+	c.publishState(func() { c.unfinalized = unfinalized })
 }
 
-// publishState runs change, which replaces committed or unsealed, and makes the result visible to readers.
+// publishState runs change, which replaces committed or unfinalized, and makes the result visible to readers.
 func (c *manifestChain) publishState(change func()) {
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	change()
 	state := c.committed
-	if c.unsealed != nil {
+	if c.unfinalized != nil {
 		state = proto.CloneOf(state)
-		mergeEntries(state, c.unsealed)
+		mergeEntries(state, c.unfinalized)
 	}
 	c.state.Store(state)
 }

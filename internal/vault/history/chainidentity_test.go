@@ -20,7 +20,7 @@ func (f *fixture) replaceChain(sequences ...uint64) {
 	other.open()
 	for _, sequence := range sequences {
 		require.NoError(f, other.shard.Append(f.Context(), f.log.Entries[other.shard.GetHead().GetSequence():sequence]))
-		require.NoError(f, other.shard.Seal(f.Context()))
+		require.NoError(f, other.shard.Finalize(f.Context()))
 	}
 	other.close()
 	f.options.Store = other.options.Store

@@ -45,7 +45,7 @@ func TestTimesAfterAForwardStepOfTheClusterAreRefused(t *testing.T) {
 	f.requireResolved(time.Unix(0, f.log.Positions[10].GetCommitTime()), 10)
 
 	f.runCluster(70, 0)
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	f.reopen("/data")
 	f.requireClockMismatch(during)
 	f.requireClockMismatch(before.Add(time.Minute + 2*time.Second))
@@ -61,7 +61,7 @@ func TestTimesDuringABackwardStepOfTheClusterAreRefused(t *testing.T) {
 	before := f.clock.Now()
 	for range 3 {
 		f.runCluster(4, -time.Hour)
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 	}
 	f.runCluster(5, 0)
 	f.requireClockMismatch(before.Add(time.Second))
@@ -91,7 +91,7 @@ func TestForwardStepIsRefusedInManifestsThatDoNotListIt(t *testing.T) {
 	before := f.clock.Now()
 	f.runCluster(3, time.Hour)
 	f.runCluster(5, 0)
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	require.NoError(t, f.shard.DropClockMismatches(t.Context()))
 	f.requireClockMismatch(f.clock.Now())
 	f.requireResolved(before, 5)

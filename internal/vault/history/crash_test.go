@@ -76,7 +76,7 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 			require.Empty(t, recovered.shard.GetState().GetLostManifests())
 			recovered.requireState(head)
 			require.NoError(t, recovered.shard.Append(t.Context(), f.log.Entries[head:]))
-			require.NoError(t, recovered.shard.Seal(t.Context()))
+			require.NoError(t, recovered.shard.Finalize(t.Context()))
 			for _, gap := range recovered.shard.ListGaps() {
 				recovered.backfill(gap)
 			}
@@ -124,7 +124,7 @@ func TestIngestContinuesAfterWriteErrors(t *testing.T) {
 		require.Positive(t, errorCount)
 		failurePercent = 0
 		require.NoError(t, f.shard.Append(t.Context(), f.log.Entries[f.shard.GetHead().GetSequence():]))
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 		f.requireIntact()
 		f.reopen("/data")
 		require.Empty(t, f.shard.ListGaps())

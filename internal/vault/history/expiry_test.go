@@ -74,7 +74,7 @@ func TestRecordWrittenBeforeTheWindowIsRestorable(t *testing.T) {
 	f, store := newLockingFixture(t)
 	key := logentry.OwnerKey(logentry.KindAccountDocument, "old", 1)
 	require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(putDocument("old", []byte("written 20 days ago"), f.clock.Now()))}))
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	firstSegment := f.listFiles("segments")[0]
 	f.runDays(20)
 	require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(putDocument("old", []byte("damaged"), f.clock.Now()))}))
@@ -154,7 +154,7 @@ func TestBackdatedCommitTimesExpireNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	for range 5 {
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(historytest.GenerateEntry(f.random, f.clock.Now().Add(-100*day).UnixNano()))}))
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 		require.NoError(t, f.shard.BuildImage(t.Context()))
 		f.clock.Advance(day)
 		require.NoError(t, f.shard.EnforceRetention(t.Context()))

@@ -72,10 +72,10 @@ func (f *fixture) generate(entryCount int) (entries [][]byte) {
 	return entries
 }
 
-// write archives random entries as one sealed segment.
+// write archives random entries as one finalized segment.
 func (f *fixture) write(entryCount int) {
 	require.NoError(f, f.shard.Append(f.Context(), f.generate(entryCount)))
-	require.NoError(f, f.shard.Seal(f.Context()))
+	require.NoError(f, f.shard.Finalize(f.Context()))
 }
 
 // skip loses entries, and takes an image after them as ingest does.

@@ -185,7 +185,7 @@ func (h *emulatedHistory) archiveHistory(writeCount int) {
 		}
 		for range segmentsPerHour {
 			h.appendEntries(entryCount, time.Hour/segmentsPerHour, "")
-			require.NoError(h, h.shard.Seal(h.Context()))
+			require.NoError(h, h.shard.Finalize(h.Context()))
 		}
 		if hour%24 == 12 {
 			require.NoError(h, h.shard.BuildImage(h.Context()))

@@ -33,7 +33,7 @@ func (c ImageContent) describe() *vaultpb.Image {
 	return &vaultpb.Image{Position: c.Position, Imported: true, Checked: c.Checked}
 }
 
-// BuildImage writes an image of the newest sealed position from the vault's own history, so that the history
+// BuildImage writes an image of the newest finalized position from the vault's own history, so that the history
 // before it can expire. It does nothing if that position has an image, or its state is not checked yet.
 func (s *Shard) BuildImage(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
@@ -103,7 +103,7 @@ func (s *Shard) AddImage(ctx context.Context, content ImageContent) error {
 // other is accepted only while the head is not restorable. With a pending epoch it must be beyond the head, and
 // it starts that epoch. Without one, an image of another epoch or cluster gives ErrFork.
 func (s *Shard) AddHeadImage(ctx context.Context, content ImageContent) error {
-	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
+	if err := cmp.Or(s.Finalize(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	position, head, epoch := content.Position, s.GetHead(), s.GetState().GetPendingEpoch()
@@ -164,7 +164,7 @@ func (s *Shard) insertEpoch(state *vaultpb.ShardState, position *logentry.Positi
 }
 
 func (s *Shard) addAcceptedImage(ctx context.Context, content ImageContent, skipsEpochs bool) error {
-	if err := cmp.Or(s.Seal(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
+	if err := cmp.Or(s.Finalize(ctx), s.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	position, head := content.Position, s.GetHead()
@@ -225,7 +225,7 @@ func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBa
 			return fmt.Errorf("write image: shard=%d sequence=%d: %w", s.number, position.GetSequence(), err)
 		}
 	}
-	if err := writer.sealSegment(ctx); err != nil {
+	if err := writer.finalizeSegment(ctx); err != nil {
 		return err
 	}
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
@@ -287,14 +287,14 @@ func (w *imageWriter) append(ctx context.Context, rows []*logentry.Row) error {
 	if err := w.staged.appendFrame(items, nil, w.image.GetPosition()); err != nil || !w.staged.isFull() {
 		return err
 	}
-	return w.sealSegment(ctx)
+	return w.finalizeSegment(ctx)
 }
 
-func (w *imageWriter) sealSegment(ctx context.Context) error {
+func (w *imageWriter) finalizeSegment(ctx context.Context) error {
 	if w.staged == nil {
 		return nil
 	}
-	if err := w.staged.seal(ctx); err != nil {
+	if err := w.staged.finalize(ctx); err != nil {
 		return err
 	}
 	w.staged = nil

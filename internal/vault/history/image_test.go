@@ -54,7 +54,7 @@ func TestRowsOfAnIncompleteImageAreNeverRead(t *testing.T) {
 		_ = yield(forgedRows, nil) && yield(nil, errors.New("the stream failed"))
 	})))
 	require.NoError(t, f.shard.Append(t.Context(), entries))
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	require.NoError(t, f.shard.BuildImage(t.Context()))
 	f.requireState(40)
 	require.Empty(t, collect(t, f.shard.ScanKeyHistory(t.Context(), forgedRows[0].GetKey())))
@@ -86,7 +86,7 @@ func TestImagesAndPruningObeyTheMaintenanceRate(t *testing.T) {
 		row := &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, fmt.Sprint(index)), Value: make([]byte, 3<<20)}
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{row}})}))
 	}
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	require.NoError(t, f.shard.BuildImage(t.Context()))
 	f.write(1)
 

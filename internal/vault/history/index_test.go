@@ -26,7 +26,7 @@ func TestLastLevelOfTheIndexCompressesNames(t *testing.T) {
 			entry.Mutations = append(entry.Mutations, &logentry.Mutation{Key: key})
 		}
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 	}
 	flushedBytes, compactedBytes, err := f.archive.CompactIndex(t.Context())
 	require.NoError(t, err)

@@ -79,7 +79,7 @@ func (h *faultyHistory) runStep() {
 		require.NoError(h, h.shard.EnforceRetention(h.Context()))
 	default:
 		if h.random.IntN(2) == 0 {
-			require.NoError(h, h.shard.Seal(h.Context()))
+			require.NoError(h, h.shard.Finalize(h.Context()))
 		}
 		runRandomStep(h.fixture)
 	}
@@ -105,7 +105,7 @@ func (h *faultyHistory) losePower() {
 }
 
 func (h *faultyHistory) loseOrRecoverSegment() {
-	require.NoError(h, h.shard.Seal(h.Context()))
+	require.NoError(h, h.shard.Finalize(h.Context()))
 	if paths := h.listFiles("segments"); h.restoreFiles == nil {
 		h.hiddenPath = paths[h.random.IntN(len(paths))]
 		h.restoreFiles = h.hideFiles(h.hiddenPath)
@@ -140,7 +140,7 @@ func (h *faultyHistory) damageIndexFile() {
 }
 
 func (h *faultyHistory) compareWithReplay() {
-	require.NoError(h, h.shard.Seal(h.Context()))
+	require.NoError(h, h.shard.Finalize(h.Context()))
 	replay := h.replaySegments()
 	states := replay.computeStates()
 	for sequence := range h.log.GetHead().GetSequence() + 1 {

@@ -24,7 +24,7 @@ func newLostRequestFixture(t *testing.T) *fixture {
 		f.clock.Advance(time.Second)
 		request := &logentry.Mutation{Key: logentry.BucketKey(logentry.KindRequest, 1, []byte(requestID)), Value: []byte(requestID)}
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(&logentry.Entry{CommitTime: f.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{request}})}))
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 	}
 	require.NoError(t, f.options.FS.Remove(f.listFiles("segments")[1]))
 	return f

@@ -36,11 +36,11 @@ func TestLateManifestOfAnEarlierProcessMakesTheArchiveReopen(t *testing.T) {
 	earlier.open()
 	entries := f.generate(10)
 	require.NoError(t, earlier.shard.Append(t.Context(), entries[:5]))
-	require.NoError(t, earlier.shard.Seal(t.Context()))
+	require.NoError(t, earlier.shard.Finalize(t.Context()))
 	earlier.close()
 
 	require.NoError(t, f.shard.Append(t.Context(), entries))
-	require.ErrorIs(t, f.shard.Seal(t.Context()), history.ErrChainExtended)
+	require.ErrorIs(t, f.shard.Finalize(t.Context()), history.ErrChainExtended)
 	require.ErrorIs(t, f.archive.WaitForFailure(t.Context()), history.ErrChainExtended)
 	f.reopen()
 	require.NoError(t, f.shard.Append(t.Context(), entries[5:]))

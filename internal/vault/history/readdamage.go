@@ -11,7 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// SegmentDamageError is the error of a read that has found a sealed segment damaged or missing.
+// SegmentDamageError is the error of a read that has found a finalized segment damaged or missing.
 type SegmentDamageError struct {
 	// Entries is what the segment held, or nil for part of an image.
 	Entries *Gap

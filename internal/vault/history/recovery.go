@@ -170,12 +170,12 @@ func (w *headWriter) recoverStaging(ctx context.Context) error {
 			staged.discard()
 			continue
 		}
-		// The last head segment is sealed by the next Append, so a full disk does not prevent reads.
-		if err := w.Seal(ctx); err != nil {
+		// The last head segment is finalized by the next Append, so a full disk does not prevent reads.
+		if err := w.Finalize(ctx); err != nil {
 			return err
 		}
 		w.head = staged
-		w.chain.setUnsealed(staged.describeEntries())
+		w.chain.setUnfinalized(staged.describeEntries())
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func TestRowsForARecoveryIncludeTheRecentRequestIDs(t *testing.T) {
 		request := &logentry.Mutation{Key: logentry.BucketKey(logentry.KindRequest, 1, []byte(requestID)), Value: []byte(requestID)}
 		entry := &logentry.Entry{CommitTime: f.clock.Now().UnixNano(), Mutations: []*logentry.Mutation{request}}
 		require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.NoError(t, f.shard.Finalize(t.Context()))
 		f.clock.Advance(registry.RequestRetention/2 + time.Second)
 	}
 	listRequestIDs := func() (requestIDs []string) {

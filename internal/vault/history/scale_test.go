@@ -44,7 +44,7 @@ func (f *fixture) appendPending() {
 	for entries := range slices.Chunk(f.log.Entries[f.shard.GetHead().GetSequence():], 1000) {
 		require.NoError(f, f.shard.Append(f.Context(), entries))
 	}
-	require.NoError(f, f.shard.Seal(f.Context()))
+	require.NoError(f, f.shard.Finalize(f.Context()))
 }
 
 // countIndexBytes returns the bytes of index records that query visits.

@@ -17,7 +17,7 @@ import (
 
 const maxCachedReaders = 1024
 
-// segmentStore creates a shard's segments and reads them, whether they are staged or sealed. It is safe for
+// segmentStore creates a shard's segments and reads them, whether they are staged or finalized. It is safe for
 // concurrent use.
 type segmentStore struct {
 	shardContext

@@ -13,7 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// Shard is the history of one shard. Append, Seal, SealIfDue and AddHeadImage must not be called
+// Shard is the history of one shard. Append, Finalize, FinalizeIfDue and AddHeadImage must not be called
 // concurrently with each other. Every other method may be called at any time.
 //
 // Each embedded component owns its state, and they share only chain and segments. Shard's own methods are the

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// segmentTargetSize is the size at which a segment is sealed.
+	// segmentTargetSize is the size at which a segment is finalized.
 	segmentTargetSize = 32 << 20
 	// maxFutureSkew and maxReceiptDelay bound the commit times that agree with the vault's clock.
 	maxFutureSkew   = time.Second
@@ -45,8 +45,8 @@ type stagedSegment struct {
 	file   vfs.File
 	writer *segment.Writer
 	// output is nil if the file's content is unknown: after an error, or in a recovered segment.
-	output   *hashingWriter
-	sealTime time.Duration
+	output       *hashingWriter
+	finalizeTime time.Duration
 	// descriptor covers the frames that are written and indexed.
 	descriptor *vaultpb.Segment
 	originTime int64
@@ -54,7 +54,7 @@ type stagedSegment struct {
 	detector   mismatchDetector
 }
 
-// hashingWriter hashes what it writes, so that sealing need not read the file again.
+// hashingWriter hashes what it writes, so that finalizing need not read the file again.
 type hashingWriter struct {
 	file io.Writer
 	hash hash.Hash
@@ -80,7 +80,7 @@ func (s *segmentStore) createSegment(after *logentry.Position, suffix string) (*
 	}
 	header := &vaultpb.SegmentHeader{Id: id, Shard: s.number, After: after}
 	staged := &stagedSegment{
-		store: s, path: s.formatSegmentPath(header.GetId(), suffix), sealTime: s.options.Clock.Monotonic() + sealInterval - rand.N(sealJitter),
+		store: s, path: s.formatSegmentPath(header.GetId(), suffix), finalizeTime: s.options.Clock.Monotonic() + finalizeInterval - rand.N(finalizeJitter),
 		descriptor: &vaultpb.Segment{Header: header, Last: after},
 	}
 	if staged.file, err = s.options.FS.Create(staged.path, vfs.WriteCategoryUnspecified); err != nil {
@@ -110,7 +110,7 @@ func (g *stagedSegment) appendFrame(items [][]byte, entries []*logentry.Entry, l
 	return err
 }
 
-// writeFrame makes a frame durable. After an error the segment accepts no more frames, and can still be sealed
+// writeFrame makes a frame durable. After an error the segment accepts no more frames, and can still be finalized
 // with the earlier ones.
 func (g *stagedSegment) writeFrame(items [][]byte) (segment.Frame, error) {
 	frame, err := g.writer.AppendFrame(g.store.options.Clock.Now().UnixNano(), items)
@@ -153,8 +153,8 @@ func (g *stagedSegment) describeEntries() *vaultpb.ShardState {
 
 func (g *stagedSegment) isFull() bool { return g.descriptor.GetEndOffset() >= segmentTargetSize }
 
-// seal stores the segment, commits its manifest and removes the file. It may be repeated after an error.
-func (g *stagedSegment) seal(ctx context.Context) error {
+// finalize stores the segment, commits its manifest and removes the file. It may be repeated after an error.
+func (g *stagedSegment) finalize(ctx context.Context) error {
 	if g.closeFile(); g.descriptor.GetEndOffset() > 0 {
 		uploadRetention := g.store.chain.getState().GetRetention()
 		if err := g.upload(ctx, g.store.computeLockTime(uploadRetention)); err != nil {

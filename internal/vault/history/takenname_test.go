@@ -30,7 +30,7 @@ func (s *nameTakingStore) Create(ctx context.Context, name string, source object
 	return "", errors.Join(errUploadFailed, err)
 }
 
-func TestForeignObjectUnderAFailedUploadsNameStopsNoSeal(t *testing.T) {
+func TestForeignObjectUnderAFailedUploadsNameStopsNoFinalization(t *testing.T) {
 	store := new(nameTakingStore)
 	f := newFixture(t, 1, func(options *history.Options) { store.Store, options.Store = options.Store, store })
 	f.write(10)
@@ -41,8 +41,8 @@ func TestForeignObjectUnderAFailedUploadsNameStopsNoSeal(t *testing.T) {
 		require.NoError(t, err)
 		store.foreign = &objectstore.Source{FS: f.options.FS, Path: path, Size: info.Size()}
 		require.NoError(t, f.shard.Append(t.Context(), f.generate(entryCount)))
-		require.ErrorIs(t, f.shard.Seal(t.Context()), errUploadFailed)
-		require.NoError(t, f.shard.Seal(t.Context()))
+		require.ErrorIs(t, f.shard.Finalize(t.Context()), errUploadFailed)
+		require.NoError(t, f.shard.Finalize(t.Context()))
 	}
 	for _, removed := range [][]string{nil, {"/data"}} {
 		f.reopen(removed...)

@@ -18,7 +18,7 @@ func (f *fixture) writeBoundaryDocuments() uint64 {
 		entry := putDocument(generator.AccountName(index), generator.BuildDocument(uint64(index), shape), f.clock.Now())
 		require.NoError(f, f.shard.Append(f.Context(), [][]byte{f.log.Add(entry)}))
 	}
-	require.NoError(f, f.shard.Seal(f.Context()))
+	require.NoError(f, f.shard.Finalize(f.Context()))
 	return f.log.GetHead().GetSequence()
 }
 

@@ -35,7 +35,7 @@ type Verification struct {
 	RepairedIndexRecords int64
 }
 
-// Verify reads every sealed object of the node's shards and compares the index with it. It rewrites wrong index
+// Verify reads every finalized object of the node's shards and compares the index with it. It rewrites wrong index
 // records, and signs the loss of damaged objects, which leaves gaps for ingest to backfill. It first retries the lost ones.
 func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 	shards := a.ListShards()
@@ -113,7 +113,7 @@ func (a *auditor) verifyChain(ctx context.Context, last uint64) (Verification, e
 	}, nil
 }
 
-// verifier checks a shard's sealed objects, repairs the index from them, and signs what is lost. maintenanceMutex
+// verifier checks a shard's finalized objects, repairs the index from them, and signs what is lost. maintenanceMutex
 // guards the fields after it.
 type verifier struct {
 	shardContext
@@ -144,7 +144,7 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 	return result, err
 }
 
-// VerifyNext continues a rotating verification of the sealed history by fraction of its manifests, and repairs like
+// VerifyNext continues a rotating verification of the finalized history by fraction of its manifests, and repairs like
 // Verify. Its cursor survives a restart. What a call leaves, a fraction of a manifest or more than a step, is due in the next.
 func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 	v.maintenanceMutex.Lock()

@@ -198,7 +198,7 @@ func TestNothingIsStoredInPlaintext(t *testing.T) {
 	entry := putDocument("a", secret, f.clock.Now())
 	entry.Mutations = append(entry.Mutations, &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, "a"), Value: secret})
 	require.NoError(t, f.shard.Append(t.Context(), [][]byte{f.log.Add(entry)}))
-	require.NoError(t, f.shard.Seal(t.Context()))
+	require.NoError(t, f.shard.Finalize(t.Context()))
 	require.NoError(t, f.shard.BuildImage(t.Context()))
 	f.close()
 	paths := append(f.listFiles("segments"), f.listFiles("manifests")...)

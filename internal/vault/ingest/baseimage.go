@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// sealTimeout bounds the wait until the archive has sealed the position of an image that the stores are sending.
-	sealTimeout      = 5 * time.Second
-	sealPollInterval = 20 * time.Millisecond
+	// finalizeTimeout bounds the wait until the archive has finalized the position of an image that the stores are sending.
+	finalizeTimeout      = 5 * time.Second
+	finalizePollInterval = 20 * time.Millisecond
 )
 
 // takeCheckedBase takes an image from two stores if the head rests on an unchecked one, as after an upgrade.
@@ -21,7 +21,7 @@ func (f *follower) takeCheckedBase(ctx context.Context) error {
 		return nil
 	}
 	names, err := f.pullStoreImage(ctx, func(ctx context.Context, image history.ImageContent) error {
-		f.waitUntilSealed(ctx, image.Position.GetSequence())
+		f.waitUntilFinalized(ctx, image.Position.GetSequence())
 		return f.shard.AddCheckedBase(ctx, image)
 	})
 	if err != nil {
@@ -31,12 +31,12 @@ func (f *follower) takeCheckedBase(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilSealed asks the task that extends the head to seal sequence, and waits for at most sealTimeout.
-func (f *follower) waitUntilSealed(ctx context.Context, sequence uint64) {
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+// waitUntilFinalized asks the task that extends the head to finalize sequence, and waits for at most finalizeTimeout.
+func (f *follower) waitUntilFinalized(ctx context.Context, sequence uint64) {
+	ctx, cancel := context.WithTimeout(ctx, finalizeTimeout)
 	defer cancel()
-	for !f.shard.IsSealedThrough(sequence) && wakeup.Sleep(ctx, sealPollInterval) {
-		f.needsSeal.Store(f.shard.GetHead().GetSequence() >= sequence)
+	for !f.shard.IsFinalizedThrough(sequence) && wakeup.Sleep(ctx, finalizePollInterval) {
+		f.needsFinalization.Store(f.shard.GetHead().GetSequence() >= sequence)
 		f.shard.RequestAppend()
 	}
 }

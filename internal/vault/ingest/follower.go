@@ -16,7 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
-// shutdownTimeout bounds the sealing of the open segment. The next start recovers one that is left.
+// shutdownTimeout bounds the finalizing of the open segment. The next start recovers one that is left.
 const shutdownTimeout = 5 * time.Second
 
 var errNoReplica = errors.New("no reachable store has a replica")
@@ -37,8 +37,8 @@ type follower struct {
 	lastGapCount       int
 	// differingStores maps two stores' sorted names to the monotonic time before which no image is taken from them.
 	differingStores sync.Map
-	// needsSeal asks the task that extends the head to seal it early.
-	needsSeal atomic.Bool
+	// needsFinalization asks the task that extends the head to finalize it early.
+	needsFinalization atomic.Bool
 	// nextSkipTime belongs to the task that extends the head.
 	nextSkipTime time.Duration
 	// verifyTime belongs to the verification task.
@@ -61,7 +61,7 @@ func newFollower(options *Options, shard *history.Shard) *follower {
 
 func (f *follower) run(ctx context.Context) {
 	for more := true; more; more = wakeup.Sleep(ctx, f.options.FlushInterval) {
-		err := cmp.Or(f.shard.SealIfDue(ctx), f.applyRetention(ctx))
+		err := cmp.Or(f.shard.FinalizeIfDue(ctx), f.applyRetention(ctx))
 		if err == nil {
 			err = f.advanceHead(ctx)
 		}
@@ -71,7 +71,7 @@ func (f *follower) run(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
-	f.setProblem(TaskFollow, f.shard.Seal(ctx))
+	f.setProblem(TaskFollow, f.shard.Finalize(ctx))
 }
 
 // advanceHead follows the first source that has the next entry, for as long as that works. If the stores have
@@ -164,10 +164,10 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 				err = f.withdrawUnneededEpoch(ctx)
 			}
 		}
-		if err == nil && f.needsSeal.Swap(false) {
-			err = f.shard.Seal(ctx)
+		if err == nil && f.needsFinalization.Swap(false) {
+			err = f.shard.Finalize(ctx)
 		} else if err == nil {
-			err = f.shard.SealIfDue(ctx)
+			err = f.shard.FinalizeIfDue(ctx)
 		}
 		if current := f.findPreferredStore(); err != nil || f.isImageRequested() || current != nil && current != preferred {
 			return err

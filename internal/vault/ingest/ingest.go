@@ -39,7 +39,7 @@ type Options struct {
 	// FlushInterval is how long entries wait for their fsync. It also paces polls, retries and repairs.
 	FlushInterval time.Duration
 	ImageInterval time.Duration
-	// VerifyInterval is the time over which each shard's sealed history is verified once.
+	// VerifyInterval is the time over which each shard's finalized history is verified once.
 	VerifyInterval time.Duration
 	// Retention raises that of the shards that have less.
 	Retention time.Duration

@@ -96,7 +96,7 @@ func TestImageBeforeTheIntervalChangesNoRecordToReissue(t *testing.T) {
 		f, random, tokens := newListFixture(t, false), rand.New(rand.NewPCG(seed, 0)), map[string][]token.ID{}
 		for step := range 120 {
 			if f.writeRandomly(random, tokens); step == 60 {
-				require.NoError(t, f.shard.Seal(t.Context()))
+				require.NoError(t, f.shard.Finalize(t.Context()))
 				require.NoError(t, f.shard.BuildImage(t.Context()))
 				f.startTime = computeCommitTime(f.getNextSequence() + random.Uint64N(10))
 			}
