@@ -239,7 +239,7 @@ func (g *Gateway) tick() {
 	now := g.readClocks()
 	g.prober.tick(now)
 	g.writer.Tick()
-	g.releaseRevokedLists()
+	g.freeRevokedLists()
 
 	_, previousCounts := g.readiness.GetState()
 	reachesMedian := g.readiness.ReachesMedian(now.Monotonic)

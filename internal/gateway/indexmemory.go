@@ -57,18 +57,18 @@ func (g *Gateway) sendUsageReport(ctx context.Context, store *session, request *
 	}
 }
 
-// releaseRevokedLists takes one step of the search for revoked tokens in each shard that uses half of its limit. A step
+// freeRevokedLists takes one step of the search for revoked tokens in each shard that uses half of its limit. A step
 // delays the shard's checks, so the other shards leave those lists until the tokens expire.
-func (g *Gateway) releaseRevokedLists() {
+func (g *Gateway) freeRevokedLists() {
 	limitBytes := g.getShardIndexLimit()
 	for _, searched := range g.getShards() {
 		searched.mutex.RLock()
-		isDue := limitBytes > 0 && searched.index != nil && searched.index.NeedsListRelease(int(limitBytes/2))
+		isDue := limitBytes > 0 && searched.index != nil && searched.index.HasListsToFree(int(limitBytes/2))
 		searched.mutex.RUnlock()
 		if isDue {
 			searched.mutex.Lock()
 			if searched.index != nil {
-				searched.index.ReleaseRevokedLists()
+				searched.index.FreeRevokedLists()
 			}
 			searched.mutex.Unlock()
 		}

@@ -206,8 +206,8 @@ func (t *accountTable) removeIfUnused(reference accountReference) {
 		return
 	}
 	t.unlink(reference)
-	t.nameTails.releaseString(entry.nameTail)
-	t.entries.release(uint32(reference))
+	t.nameTails.freeString(entry.nameTail)
+	t.entries.deallocate(uint32(reference))
 	if t.count--; len(t.buckets) > max(8*t.count, minBucketLength) {
 		t.resizeBuckets(len(t.buckets) / 4)
 	}

@@ -97,7 +97,7 @@ func (t *aliasTable) grow(partition *aliasPartition) {
 		}
 	}
 	t.blockCount += len(partition.blocks) - len(previous)
-	aliasBlocks.release(previous)
+	aliasBlocks.recycle(previous)
 }
 
 func (t *aliasTable) computeSize() int {
@@ -106,7 +106,7 @@ func (t *aliasTable) computeSize() int {
 
 func (t *aliasTable) free() {
 	for index := range t.partitions {
-		aliasBlocks.release(t.partitions[index].blocks)
+		aliasBlocks.recycle(t.partitions[index].blocks)
 	}
 	*t = aliasTable{}
 }

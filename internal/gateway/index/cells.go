@@ -26,10 +26,10 @@ func (s *cellStore) addString(data []byte) (first uint32) {
 	return first
 }
 
-func (s *cellStore) releaseString(reference uint32) {
+func (s *cellStore) freeString(reference uint32) {
 	for reference != 0 {
 		next := s.get(reference).next
-		s.release(reference)
+		s.deallocate(reference)
 		reference = next
 	}
 }

@@ -35,7 +35,7 @@ func (x *Index) evictFrom(partition *tokenPartition) {
 		} else {
 			t.horizon.recordEviction(evictionPeriod)
 			if entry.flags&flagExists != 0 {
-				x.releaseToken(entry)
+				x.unrefToken(entry)
 			}
 			// This moves the next entry of the probe run to index.
 			t.removeAt(partition, index)

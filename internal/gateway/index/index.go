@@ -172,7 +172,7 @@ func (x *Index) Apply(change *Change) {
 		} else {
 			x.applyTombstone(change.key.TokenID)
 			entry, _ := x.tokens.setFlag(change.key.TokenID, flagRevoked, change.getExpiry())
-			x.releaseProfile(&entry.profile)
+			x.unrefProfile(&entry.profile)
 		}
 	case logentry.KindAlias:
 		x.applyAlias(change.aliasID)
@@ -205,7 +205,7 @@ func (x *Index) applyToken(change *Change) {
 		x.fillToken(entry, change)
 	}
 	if existed {
-		x.releaseToken(&previous)
+		x.unrefToken(&previous)
 	}
 }
 
@@ -226,9 +226,9 @@ func (x *Index) fillToken(entry *tokenEntry, change *Change) {
 	x.tokenCount++
 }
 
-// releaseToken drops the references of a token row that was deleted or replaced.
-func (x *Index) releaseToken(previous *tokenEntry) {
-	x.profiles.release(previous.profile)
+// unrefToken drops the references of a token row that was deleted or replaced.
+func (x *Index) unrefToken(previous *tokenEntry) {
+	x.profiles.unref(previous.profile)
 	x.accounts.getEntry(previous.account).tokenCount--
 	x.accounts.removeIfUnused(previous.account)
 	x.tokenCount--
@@ -238,7 +238,7 @@ func (x *Index) releaseToken(previous *tokenEntry) {
 func (x *Index) applyAccount(change *Change) {
 	for reference, entry := range x.accounts.iterateName(change.key.Name) {
 		if entry.exists {
-			x.profiles.release(entry.profile)
+			x.profiles.unref(entry.profile)
 			entry.exists, entry.disabled, entry.createdSequence, entry.profile = false, false, 0, 0
 			x.accounts.removeIfUnused(reference)
 			x.accountCount--
@@ -264,7 +264,7 @@ func (x *Index) applyNameRevocation(change *Change) {
 			entry.tokensRevokedThrough = change.sequence
 		}
 		if entry.getFacts().IsRevoked() {
-			x.releaseProfile(&entry.profile)
+			x.unrefProfile(&entry.profile)
 		}
 		x.listSearch.isDue = x.listSearch.isDue || entry.tokenCount > 0
 	}

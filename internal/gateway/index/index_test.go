@@ -134,7 +134,7 @@ func TestIndexMatchesModel(t *testing.T) {
 				before[number], dependencies[number] = rows.lookUp(number), index.Lookup(&id, new(Record), new(Storage))
 			}
 			change := rows.applyRandomChange(t, index, 1<<40+uint64(step))
-			index.ReleaseRevokedLists()
+			index.FreeRevokedLists()
 			for number := range modelTokenCount {
 				var actual Record
 				id, expected := buildID(number), rows.lookUp(number)

@@ -59,7 +59,7 @@ func (p *blockPool[Block]) allocateLocked() *Block {
 	return block
 }
 
-func (p *blockPool[Block]) release(blocks []*Block) {
+func (p *blockPool[Block]) recycle(blocks []*Block) {
 	for _, block := range blocks {
 		clear(unsafe.Slice(block, 1))
 	}

@@ -84,16 +84,16 @@ func (t *profileTable) acquire(scopes, audiences []string, limits registry.RateL
 	return profileReference(reference)
 }
 
-func (t *profileTable) release(released profileReference) {
-	if released == 0 {
+func (t *profileTable) unref(target profileReference) {
+	if target == 0 {
 		return
 	}
-	reference := uint32(released)
+	reference := uint32(target)
 	header := t.getHeader(reference)
 	if header.referenceCount--; header.referenceCount == 0 {
 		t.chains.remove(t, reference)
-		t.visitSymbols(reference, t.symbols.release)
-		t.cells.releaseString(reference)
+		t.visitSymbols(reference, t.symbols.unref)
+		t.cells.freeString(reference)
 	}
 }
 

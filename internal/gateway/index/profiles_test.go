@@ -47,10 +47,10 @@ func TestProfilesMatchModel(t *testing.T) {
 					profiles, references = append(profiles, shared), append(references, references[index])
 				}
 			},
-			"release": func(t *rapid.T) {
+			"unref": func(t *rapid.T) {
 				if last := len(profiles) - 1; last >= 0 {
 					index := rapid.IntRange(0, last).Draw(t, "index")
-					table.release(references[index])
+					table.unref(references[index])
 					profiles[index], references[index] = profiles[last], references[last]
 					profiles, references = profiles[:last], references[:last]
 				}
@@ -65,7 +65,7 @@ func TestProfilesMatchModel(t *testing.T) {
 			},
 		})
 		for _, reference := range references {
-			table.release(reference)
+			table.unref(reference)
 		}
 		require.Equal(t, []int{0, 0, 0}, []int{table.cells.valueCount, table.symbols.symbols.valueCount, table.symbols.textBytes})
 		require.LessOrEqual(t, table.cells.pageCount+table.symbols.symbols.pageCount, 2)
@@ -117,7 +117,7 @@ func TestDetachedRecordsOutliveTheirRows(t *testing.T) {
 }
 
 // The remaining tokens keep every page of cells and symbols.
-func TestDistinctNamesAreChargedAndReleased(t *testing.T) {
+func TestDistinctNamesAreChargedAndFreed(t *testing.T) {
 	const rowCount = 4000
 	for _, itemLength := range []int{1, registry.MaxScopeLength} {
 		x := New(token.MaxShardCount)

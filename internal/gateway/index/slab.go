@@ -69,7 +69,7 @@ func (s *slab[Value]) allocate() (uint32, *Value) {
 	return reference, s.get(reference)
 }
 
-func (s *slab[Value]) release(reference uint32) {
+func (s *slab[Value]) deallocate(reference uint32) {
 	*s.get(reference) = *new(Value)
 	page, offset := reference/s.getPageLength(), reference%s.getPageLength()
 	used := &s.usedBits[page]
@@ -77,7 +77,7 @@ func (s *slab[Value]) release(reference uint32) {
 		s.vacantPages = append(s.vacantPages, page)
 	}
 	if used[offset/64] &^= 1 << (offset % 64); used[0]|used[1] == 0 {
-		s.releasePage(int(page))
+		s.freePage(int(page))
 	}
 	s.valueCount--
 }
@@ -91,9 +91,9 @@ func (s *slab[Value]) allocatePage(page uint32) {
 	s.pageCount++
 }
 
-func (s *slab[Value]) releasePage(page int) {
+func (s *slab[Value]) freePage(page int) {
 	if s.isOffHeap {
-		tokenBlocks.release([]*tokenBlock{(*tokenBlock)(unsafe.Pointer(s.pages[page]))})
+		tokenBlocks.recycle([]*tokenBlock{(*tokenBlock)(unsafe.Pointer(s.pages[page]))})
 	}
 	s.pages[page] = nil
 	s.pageCount--
@@ -103,7 +103,7 @@ func (s *slab[Value]) computeFootprint() footprint {
 	valueSize, pageLength := int(unsafe.Sizeof(*new(Value))), int(s.getPageLength())
 	pageBytes, vacantBytes := s.pageCount*pageLength*valueSize, (s.pageCount*pageLength-s.valueCount)*valueSize
 	directory := measureHeap(sizeOf(s.pages) + sizeOf(s.usedBits) + sizeOf(s.vacantPages))
-	// Unused values count half. So the few records that keep a page after a mass release cannot keep a shard near its
+	// Unused values count half. So the few records that keep a page after a mass deletion cannot keep a shard near its
 	// limit, and the memory is still at most twice the charge.
 	if s.isOffHeap {
 		return directory.add(footprint{pageBytes, pageBytes - vacantBytes/2})
@@ -114,7 +114,7 @@ func (s *slab[Value]) computeFootprint() footprint {
 func (s *slab[Value]) free() {
 	for page := range s.pages {
 		if s.pages[page] != nil {
-			s.releasePage(page)
+			s.freePage(page)
 		}
 	}
 	*s = slab[Value]{isOffHeap: s.isOffHeap}

@@ -34,7 +34,7 @@ func (x *Index) FinishSnapshot() {
 		partition.earliestPeriod = 0
 		x.tokens.blockCount += len(staged[index].blocks)
 		for _, replaced := range x.tokens.resize(partition) {
-			x.releaseToken(&replaced)
+			x.unrefToken(&replaced)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"strings"
 )
 
-// symbol is a scope or an audience. Its text is an ordinary string, so a response may keep it after the symbol is released.
+// symbol is a scope or an audience. Its text is an ordinary string, so a response may keep it after the symbol is freed.
 type symbol struct {
 	text string
 	// referenceCount is the number of occurrences in profiles.
@@ -46,12 +46,12 @@ func (t *symbolTable) findOrAdd(text string) uint32 {
 
 func (t *symbolTable) retain(reference uint32) { t.symbols.get(reference).referenceCount++ }
 
-func (t *symbolTable) release(reference uint32) {
-	released := t.symbols.get(reference)
-	if released.referenceCount--; released.referenceCount == 0 {
+func (t *symbolTable) unref(reference uint32) {
+	target := t.symbols.get(reference)
+	if target.referenceCount--; target.referenceCount == 0 {
 		t.chains.remove(t, reference)
-		t.textBytes -= measureText(released.text)
-		t.symbols.release(reference)
+		t.textBytes -= measureText(target.text)
+		t.symbols.deallocate(reference)
 	}
 }
 

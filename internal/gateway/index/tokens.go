@@ -197,7 +197,7 @@ func (t *tokenTable) resize(partition *tokenPartition) (replaced []tokenEntry) {
 	}
 	t.blockCount += len(partition.blocks) - len(previous)
 	partition.count -= len(replaced)
-	tokenBlocks.release(previous)
+	tokenBlocks.recycle(previous)
 	return replaced
 }
 
@@ -209,7 +209,7 @@ func (t *tokenTable) computeSize() int {
 
 func (t *tokenTable) free() {
 	for _, partition := range slices.Concat(t.partitions, t.staged) {
-		tokenBlocks.release(partition.blocks)
+		tokenBlocks.recycle(partition.blocks)
 	}
 	clear(t.partitions)
 	t.staged, t.blockCount = nil, 0

@@ -59,7 +59,7 @@ func TestRowEstimateIsAnUpperBound(t *testing.T) {
 	}
 }
 
-func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
+func TestRevocationFreesOnlyTheListsThatItCovers(t *testing.T) {
 	const name = "bulk/a"
 	_, revokedID := token.Generate(0, 1)
 	_, laterID := token.Generate(0, 1)
@@ -72,7 +72,7 @@ func TestRevocationReleasesOnlyTheListsThatItCovers(t *testing.T) {
 		applyEstimatedPut(t, x, key, &logentry.RevocationRow{Sequence: 3})
 		applyEstimatedPut(t, x, logentry.NameKey(logentry.KindAccount, name), &logentry.AccountRow{Uid: 2, Scopes: []string{"new"}, CreatedSequence: 4})
 		applyEstimatedPut(t, x, logentry.TokenKey(logentry.KindToken, name, 2, laterID), &logentry.TokenRow{Scopes: []string{"new"}, CreatedSequence: 5})
-		x.ReleaseRevokedLists()
+		x.FreeRevokedLists()
 
 		var record Record
 		x.Lookup(&revokedID, &record, new(Storage))
@@ -97,7 +97,7 @@ func TestImportedTokenKeepsItsListsIfItsRevocationIsDeletedAfterItsRow(t *testin
 	var put, deletion Change
 	require.NoError(t, put.DecodeMutation(&logentry.Mutation{Key: logentry.TokenKey(logentry.KindToken, "ledger", 1, id), Value: value}))
 	x.Apply(&put)
-	x.ReleaseRevokedLists()
+	x.FreeRevokedLists()
 	require.NoError(t, deletion.DecodeMutation(&logentry.Mutation{Type: logentry.MutationType_MUTATION_TYPE_DELETE, Key: revocationKey}))
 	x.Apply(&deletion)
 

@@ -2,8 +2,8 @@ package index
 
 import "github.com/tessaly/registry/internal/core/validity"
 
-// releaseStepEntries is the number of token entries after which a step of ReleaseRevokedLists ends with its partition.
-const releaseStepEntries = 4096
+// freeStepEntries is the number of token entries after which a step of FreeRevokedLists ends with its partition.
+const freeStepEntries = 4096
 
 // listSearch is the state of the search for tokens that a revocation of a name or prefix covers.
 type listSearch struct {
@@ -22,30 +22,30 @@ func (x *Index) isRevoked(entry *tokenEntry, kind validity.Kind, accountName []b
 	return facts.IsRevoked()
 }
 
-func (x *Index) releaseProfile(reference *profileReference) {
-	x.profiles.release(*reference)
+func (x *Index) unrefProfile(reference *profileReference) {
+	x.profiles.unref(*reference)
 	*reference = 0
 }
 
-// NeedsListRelease reports whether a pass is running, or is due in an index that is charged at least minBytes.
-func (x *Index) NeedsListRelease(minBytes int) bool {
+// HasListsToFree reports whether a pass is running, or is due in an index that is charged at least minBytes.
+func (x *Index) HasListsToFree(minBytes int) bool {
 	return x.listSearch.remainingCount > 0 || x.listSearch.isDue && x.GetChargedBytes() >= minBytes
 }
 
-// ReleaseRevokedLists takes a bounded step of a pass that releases the lists of the tokens that were revoked by name
-// or prefix. A revocation by ID releases at once.
-func (x *Index) ReleaseRevokedLists() {
+// FreeRevokedLists takes a bounded step of a pass that frees the lists of the tokens that were revoked by name
+// or prefix. A revocation by ID frees at once.
+func (x *Index) FreeRevokedLists() {
 	search := &x.listSearch
 	if search.isDue && search.remainingCount == 0 {
 		*search = listSearch{remainingCount: len(x.tokens.partitions)}
 	}
-	for visitedCount := 0; search.remainingCount > 0 && visitedCount < releaseStepEntries; {
+	for visitedCount := 0; search.remainingCount > 0 && visitedCount < freeStepEntries; {
 		search.remainingCount--
 		partition := &x.tokens.partitions[search.remainingCount]
 		for index := range partition.capacity() {
 			if entry := partition.getEntry(index); entry.flags&flagExists != 0 && entry.profile != 0 &&
 				x.isRevoked(entry, x.profiles.readKind(entry.profile), x.accounts.readNameOnce(x.accounts.getEntry(entry.account))) {
-				x.releaseProfile(&entry.profile)
+				x.unrefProfile(&entry.profile)
 			}
 		}
 		visitedCount += partition.capacity()
