@@ -19,12 +19,12 @@ func TestThrottleSendsOnlyWhatTheGatewayAccepts(t *testing.T) {
 	}
 	throttle.finishAttempt(0, 0, refusal)
 	require.False(t, throttle.startAttempt(0, false), "a refusal frees no slot")
-	throttle.finishAttempt(0, promptWriteLatency, nil)
+	throttle.finishAttempt(0, unqueuedWriteLatency, nil)
 	require.True(t, throttle.startAttempt(0, false))
 	require.False(t, throttle.startAttempt(0, false))
 
 	require.True(t, throttle.startAttempt(0, true))
-	throttle.finishAttempt(0, promptWriteLatency, nil)
+	throttle.finishAttempt(0, unqueuedWriteLatency, nil)
 	require.True(t, throttle.startAttempt(0, false), "a successful retry adds a slot")
 	require.False(t, throttle.startAttempt(0, false))
 	require.True(t, throttle.startAttempt(throttleDuration, false))

@@ -36,22 +36,22 @@ func (g *gateway) runProber() {
 
 func (g *gateway) probeUntilHealthy() {
 	startTime := time.Now()
-	for promptCount := 0; g.loadHealth() != healthy; {
+	for responsiveCount := 0; g.loadHealth() != healthy; {
 		if !wakeup.Sleep(g.lifetime, min(max(time.Since(startTime)/probeIntervalDivisor, time.Millisecond), maxProbeInterval)) {
 			return
 		}
-		isAnswered, isPrompt := g.sendProbe()
-		if promptCount++; !isPrompt {
-			promptCount = 0
+		isAnswered, isResponsive := g.sendProbe()
+		if responsiveCount++; !isResponsive {
+			responsiveCount = 0
 		}
 		switch {
-		case promptCount >= requiredProbeCount && g.fetchPreference() != preferenceOther:
+		case responsiveCount >= requiredProbeCount && g.fetchPreference() != preferenceOther:
 			g.client.setHealth(g, healthy)
-		case promptCount >= requiredProbeCount:
+		case responsiveCount >= requiredProbeCount:
 			g.client.setHealth(g, discouraged)
 		case isAnswered && g.loadHealth() == disconnected:
 			g.client.setHealth(g, degraded)
-		case !isPrompt:
+		case !isResponsive:
 			g.markUnhealthy(degraded)
 		}
 	}
@@ -59,7 +59,7 @@ func (g *gateway) probeUntilHealthy() {
 
 // sendProbe checks a random token that was never issued, because a gateway can call it invalid only with the same
 // proof of freshness that a real check needs. A rejection of the caller counts as a prompt answer, except in the handshake.
-func (g *gateway) sendProbe() (isAnswered, isPrompt bool) {
+func (g *gateway) sendProbe() (isAnswered, isResponsive bool) {
 	secret, _ := token.Generate(token.Slot(rand.Uint32()), token.ExpiryAt(time.Now().Add(DefaultTTL)))
 	startTime, errs := g.client.readElapsed(), make(chan error, 1)
 	g.checkStreams.streams[0].enqueue(&pendingCheck{

@@ -11,8 +11,8 @@ import (
 const (
 	// throttleDuration is the longest time that writes stay throttled after a gateway has refused one.
 	throttleDuration = time.Second
-	// A write that is answered within promptWriteLatency has met no queue. An overloaded gateway's is 500 ms long.
-	promptWriteLatency = 100 * time.Millisecond
+	// A write that is answered within unqueuedWriteLatency has met no queue. An overloaded gateway's is 500 ms long.
+	unqueuedWriteLatency = 100 * time.Millisecond
 )
 
 var errThrottled = newError(ReasonOverloaded, "not sent, because the gateway is overloaded")
@@ -47,7 +47,7 @@ func (t *writeThrottle) finishAttempt(startTime, now time.Duration, failure *Err
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.inFlightCount--
-	if failure == nil && now-startTime < promptWriteLatency && startTime >= t.endTime-throttleDuration {
+	if failure == nil && now-startTime < unqueuedWriteLatency && startTime >= t.endTime-throttleDuration {
 		// The overload has ended since the last refusal.
 		t.endTime = 0
 	}

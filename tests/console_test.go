@@ -29,14 +29,14 @@ func TestTheftAndRunawayJobAreUndoneInTheConsole(t *testing.T) {
 	formatName := func(index int) string { return fmt.Sprint("pay/", index) }
 	c.writeInBulk(accountCount, func(index int) client.Operation { return client.CreateAccount{Name: formatName(index)} })
 	kept := writeAsTeam(client.IssueToken{Account: formatName(0)})
-	var minted client.WriteResult
+	var issued client.WriteResult
 	for index := range stolenCount {
 		scopes := []string{"ledger:admin"}
 		if index == stolenCount-1 {
 			scopes = append(scopes, hostileScope)
 		}
 		writeAsThief(client.UpdateAccount{Name: formatName(index), Scopes: &scopes})
-		minted = writeAsThief(client.IssueToken{Account: formatName(index)})
+		issued = writeAsThief(client.IssueToken{Account: formatName(index)})
 		writeAsTeam(client.IssueToken{Account: formatName(index)})
 		// The chart needs several seconds.
 		time.Sleep(500 * time.Millisecond)
@@ -68,6 +68,6 @@ func TestTheftAndRunawayJobAreUndoneInTheConsole(t *testing.T) {
 
 	require.Len(t, c.listAccountNames("pay/"), accountCount)
 	c.requireValid(kept.Token)
-	c.requireInvalid(minted.Token, client.InvalidRevoked)
+	c.requireInvalid(issued.Token, client.InvalidRevoked)
 	c.runner.runText(exitUsage, "console", "--listen", "0.0.0.0:0")
 }

@@ -40,18 +40,18 @@ func TestTheftAndRunawayJobAreUndoneInSixCommands(t *testing.T) {
 	team, writeAsTeam := c.createWriter("admin/team")
 	formatName := func(index int) string { return fmt.Sprint("pay/", index) }
 	c.writeInBulk(accountCount, func(index int) client.Operation { return client.CreateAccount{Name: formatName(index)} })
-	var minted []client.WriteResult
+	var issued []client.WriteResult
 	var expectedLosses []string
 	for index := range stolenCount {
 		writeAsThief(client.UpdateAccount{Name: formatName(index), Scopes: &[]string{"root"}})
-		minted = append(minted, writeAsThief(client.IssueToken{Account: formatName(index)}))
+		issued = append(issued, writeAsThief(client.IssueToken{Account: formatName(index)}))
 		expectedLosses = append(expectedLosses, writeAsTeam(client.IssueToken{Account: formatName(index)}).TokenID)
 	}
 	untouched := writeAsTeam(client.IssueToken{Account: formatName(stolenCount)})
-	beforeHiding := minted[len(minted)-1].CommitTime
-	writeAsThief(client.DeleteToken{TokenID: minted[0].TokenID})
-	minted = append(minted, c.commitWrite(client.RotateToken{TokenID: minted[1].TokenID}))
-	expectedLosses = append(expectedLosses, minted[stolenCount].TokenID)
+	beforeHiding := issued[len(issued)-1].CommitTime
+	writeAsThief(client.DeleteToken{TokenID: issued[0].TokenID})
+	issued = append(issued, c.commitWrite(client.RotateToken{TokenID: issued[1].TokenID}))
+	expectedLosses = append(expectedLosses, issued[stolenCount].TokenID)
 	for index := deletedStart; index < accountCount; index++ {
 		writeAsJob(client.DeleteAccount{Name: formatName(index)})
 	}
@@ -61,17 +61,17 @@ func TestTheftAndRunawayJobAreUndoneInSixCommands(t *testing.T) {
 	deletion := events[slices.IndexFunc(events, func(event eventOutput) bool { return event.Operation == "delete_account" })]
 	require.Equal(t, []string{thief, "admin/provisioner", job}, []string{grant.Principal, grant.PrincipalAccount, deletion.Principal})
 	target := formatTime(grant.CommitTime.Add(-time.Nanosecond))
-	revokeMinted := []string{"token", "revoke", "--issued-by", thief, "--since", target, "--yes"}
-	require.Contains(t, c.runner.runJSON(exitFailure, revokeMinted...).Error.Message, "still valid")
+	revokeIssued := []string{"token", "revoke", "--issued-by", thief, "--since", target, "--yes"}
+	require.Contains(t, c.runner.runJSON(exitFailure, revokeIssued...).Error.Message, "still valid")
 
 	c.runner.runText(exitSuccess, "token", "revoke", thief)
 	c.runner.runText(exitSuccess, "token", "revoke", job)
 	var revocation issuerRevocationOutput
-	c.runner.decodeJSON(&revocation, exitSuccess, append(revokeMinted, "--dry-run")...)
-	require.Equal(t, []int{len(minted), 0}, []int{revocation.TokenCount, revocation.RevokedCount})
-	c.requireValid(minted[2].Token)
-	c.runner.decodeJSON(&revocation, exitSuccess, revokeMinted...)
-	require.Equal(t, len(minted), revocation.RevokedCount)
+	c.runner.decodeJSON(&revocation, exitSuccess, append(revokeIssued, "--dry-run")...)
+	require.Equal(t, []int{len(issued), 0}, []int{revocation.TokenCount, revocation.RevokedCount})
+	c.requireValid(issued[2].Token)
+	c.runner.decodeJSON(&revocation, exitSuccess, revokeIssued...)
+	require.Equal(t, len(issued), revocation.RevokedCount)
 
 	var plan struct {
 		LegitimateTokensRemoved int            `json:"legitimate_tokens_removed"`
@@ -99,7 +99,7 @@ func TestTheftAndRunawayJobAreUndoneInSixCommands(t *testing.T) {
 	c.requireValid(untouched.Token)
 	// A restore to the middle of the theft brings back none of its tokens.
 	c.restorePrefix("pay/", beforeHiding)
-	for _, stolen := range minted {
+	for _, stolen := range issued {
 		c.requireInvalid(stolen.Token, client.InvalidRevoked)
 	}
 	c.vaultRunner.runText(exitUsage, append([]string{"restore", "plan", "--diff-file", diffPath}, flags...)...)
@@ -110,7 +110,7 @@ func TestRevocationByIssuerNeedsAVaultThatHasEveryWrite(t *testing.T) {
 	thief, writeAsThief := c.createWriter("admin/thief")
 	c.waitForArchive(c.commitWrite(client.CreateAccount{Name: "pay/a"}).CommitTime)
 	require.NoError(t, c.Isolate("vault"))
-	minted := writeAsThief(client.IssueToken{Account: "pay/a"})
+	issued := writeAsThief(client.IssueToken{Account: "pay/a"})
 	c.runner.runText(exitSuccess, "token", "revoke", thief)
 	command := []string{"token", "revoke", "--issued-by", thief, "--since", "1h ago", "--yes"}
 	c.runner.runText(exitUnavailable, command...)
@@ -119,5 +119,5 @@ func TestRevocationByIssuerNeedsAVaultThatHasEveryWrite(t *testing.T) {
 	require.NoError(t, c.Heal())
 	c.waitForCompleteHistory(time.Now())
 	c.runner.runText(exitSuccess, append(command, "--timeout", "1m")...)
-	c.requireInvalid(minted.Token, client.InvalidRevoked)
+	c.requireInvalid(issued.Token, client.InvalidRevoked)
 }

@@ -67,14 +67,14 @@ func (r *router) readClocks() freshness.Instant {
 // isPreferred reports whether a majority of the zones has a store that is in contact with the gateway and does not have it
 // on probation. Otherwise its checks and writes are likely to be slower than another gateway's.
 func (r *router) isPreferred() bool {
-	isPromptByZone, promptCount := make(map[string]bool), 0
+	isResponsiveByZone, responsiveCount := make(map[string]bool), 0
 	for _, followed := range r.getSessions() {
-		isPromptByZone[followed.zone] = isPromptByZone[followed.zone] || followed.hasMessageWithin(contactTimeout) && !followed.isOnProbation.Load()
+		isResponsiveByZone[followed.zone] = isResponsiveByZone[followed.zone] || followed.hasMessageWithin(contactTimeout) && !followed.isOnProbation.Load()
 	}
-	for _, isPrompt := range isPromptByZone {
-		if isPrompt {
-			promptCount++
+	for _, isResponsive := range isResponsiveByZone {
+		if isResponsive {
+			responsiveCount++
 		}
 	}
-	return 2*promptCount > len(isPromptByZone)
+	return 2*responsiveCount > len(isResponsiveByZone)
 }

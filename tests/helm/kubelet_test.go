@@ -118,11 +118,11 @@ func (c *testCluster) startKubelet(image containerImage) {
 
 // runPod runs the pod until podContext ends, and then completes its deletion.
 func (c *testCluster) runPod(podContext context.Context, pod *podObject, image containerImage, hostNumber int) error {
-	box, err := c.createSandbox(pod, image, hostNumber)
+	podSandbox, err := c.createSandbox(pod, image, hostNumber)
 	if err != nil {
 		return err
 	}
-	if err := c.publishSandbox(pod, box); err != nil {
+	if err := c.publishSandbox(pod, podSandbox); err != nil {
 		return err
 	}
 	log, err := os.Create(c.locateFile(pod.Metadata.Name + "-" + strconv.Itoa(hostNumber) + ".log"))
@@ -134,7 +134,7 @@ func (c *testCluster) runPod(podContext context.Context, pod *podObject, image c
 	if container.Command == nil {
 		container.Command = image.Config.Entrypoint
 	}
-	command := exec.CommandContext(c.ctx, "bash", slices.Concat([]string{box.launcherFile}, container.Command, container.Args)...)
+	command := exec.CommandContext(c.ctx, "bash", slices.Concat([]string{podSandbox.launcherFile}, container.Command, container.Args)...)
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *testCluster) runPod(podContext context.Context, pod *podObject, image c
 		time.AfterFunc(time.Duration(container.Lifecycle.PreStop.Sleep.Seconds)*time.Second, func() { _ = command.Process.Signal(syscall.SIGTERM) })
 		time.AfterFunc(time.Duration(pod.Spec.TerminationGracePeriodSeconds)*time.Second, func() { _ = command.Process.Kill() })
 	})
-	if err := c.superviseProcess(pod, box, command); err != nil {
+	if err := c.superviseProcess(pod, podSandbox, command); err != nil {
 		return err
 	}
 	if podContext.Err() == nil {
@@ -159,7 +159,7 @@ func (c *testCluster) runPod(podContext context.Context, pod *podObject, image c
 }
 
 // superviseProcess keeps the pod's status and volumes current, and returns the result of the process.
-func (c *testCluster) superviseProcess(pod *podObject, box *sandbox, command *exec.Cmd) error {
+func (c *testCluster) superviseProcess(pod *podObject, podSandbox *sandbox, command *exec.Cmd) error {
 	exited := make(chan error, 1)
 	c.tasks.Go(func() { exited <- command.Wait() })
 	container, hasStarted, reportedReadiness := pod.Spec.Containers[0], false, ""
@@ -169,13 +169,13 @@ func (c *testCluster) superviseProcess(pod *podObject, box *sandbox, command *ex
 		case err := <-exited:
 			return err
 		case <-volumeTicks:
-			if err := ignoreNotFound(c.updateVolumes(box)); err != nil {
+			if err := ignoreNotFound(c.updateVolumes(podSandbox)); err != nil {
 				return err
 			}
 		case <-probeTicks:
-			hasStarted = hasStarted || container.StartupProbe.isPassing(box.ip) && container.LivenessProbe.isPassing(box.ip)
+			hasStarted = hasStarted || container.StartupProbe.isPassing(podSandbox.ip) && container.LivenessProbe.isPassing(podSandbox.ip)
 			readiness := "False"
-			if hasStarted && container.ReadinessProbe.isPassing(box.ip) {
+			if hasStarted && container.ReadinessProbe.isPassing(podSandbox.ip) {
 				readiness = "True"
 			}
 			if readiness == reportedReadiness {
@@ -183,7 +183,7 @@ func (c *testCluster) superviseProcess(pod *podObject, box *sandbox, command *ex
 			}
 			reportedReadiness = readiness
 			condition := object{"type": "Ready", "status": readiness, "lastTransitionTime": time.Now().Format(time.RFC3339)}
-			status := object{"phase": "Running", "podIP": box.ip, "conditions": []object{condition}}
+			status := object{"phase": "Running", "podIP": podSandbox.ip, "conditions": []object{condition}}
 			if err := c.callAPI(http.MethodPatch, pod.getPath()+"/status", object{"status": status}, nil); err != nil {
 				return err
 			}

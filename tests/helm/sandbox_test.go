@@ -93,8 +93,8 @@ func buildContainerCommand(pod *podObject, image containerImage, root string) ([
 	return append(command, unshare, "--map-user="+user, "--map-group="+group, "--root="+root), err
 }
 
-func (c *testCluster) updateVolumes(box *sandbox) error {
-	for _, volume := range box.volumes {
+func (c *testCluster) updateVolumes(podSandbox *sandbox) error {
+	for _, volume := range podSandbox.volumes {
 		if err := c.updateVolume(volume); err != nil {
 			return err
 		}
@@ -103,8 +103,8 @@ func (c *testCluster) updateVolumes(box *sandbox) error {
 }
 
 // publishSandbox waits for the sources of the pod's volumes, and then makes the pod the target of scriptPrelude.
-func (c *testCluster) publishSandbox(pod *podObject, box *sandbox) error {
-	for err := c.updateVolumes(box); err != nil; err = c.updateVolumes(box) {
+func (c *testCluster) publishSandbox(pod *podObject, podSandbox *sandbox) error {
+	for err := c.updateVolumes(podSandbox); err != nil; err = c.updateVolumes(podSandbox) {
 		if ignoreNotFound(err) != nil {
 			return err
 		}
@@ -112,5 +112,5 @@ func (c *testCluster) publishSandbox(pod *podObject, box *sandbox) error {
 	}
 	labels := pod.Metadata.Labels
 	alias := fmt.Sprintf("%s.%s-%s", pod.Metadata.Namespace, labels["app.kubernetes.io/instance"], labels["app.kubernetes.io/component"])
-	return c.runCommands(quoteWords("ln", "-sf", box.launcherFile, alias))
+	return c.runCommands(quoteWords("ln", "-sf", podSandbox.launcherFile, alias))
 }

@@ -13,9 +13,9 @@ import (
 const (
 	// interval is the period in which answers are counted.
 	interval = 100 * time.Millisecond
-	// An answer is prompt within Timeout/promptDivisor. After standingIntervalCount intervals with answers
+	// An answer counts as responsive within Timeout/responsiveDivisor. After standingIntervalCount intervals with answers
 	// but no prompt one, the backlog is a standing queue, and not the result of a burst or an election.
-	promptDivisor         = 20
+	responsiveDivisor     = 20
 	standingIntervalCount = 3
 	// A standing queue is limited to what is answered in Timeout/limitDivisor, or to MinLimit.
 	limitDivisor = 4
@@ -74,7 +74,7 @@ func (l *Limiter) Update(now time.Duration, outstandingCount int64) {
 	}
 	answerCount := l.answerCount.Load()
 	minLatency := time.Duration(math.MaxInt64 - l.minLatencyComplement.Swap(0))
-	if minLatency < l.Timeout/promptDivisor {
+	if minLatency < l.Timeout/responsiveDivisor {
 		l.slowIntervalCount, l.longIntervalCount = 0, 0
 	} else if answerCount > 0 {
 		l.trackLatency(minLatency)
@@ -102,7 +102,7 @@ func (l *Limiter) trackLatency(minLatency time.Duration) {
 		l.baseLatency, l.isSteady = minLatency, true
 	}
 	l.baseLatency = min(l.baseLatency, minLatency)
-	l.isSteady = l.isSteady && minLatency < l.MaxSteadyLatency && minLatency-l.baseLatency < l.Timeout/promptDivisor
+	l.isSteady = l.isSteady && minLatency < l.MaxSteadyLatency && minLatency-l.baseLatency < l.Timeout/responsiveDivisor
 }
 
 // HasAnswers reports whether the current interval has an answer.

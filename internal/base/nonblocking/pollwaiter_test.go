@@ -27,7 +27,7 @@ func TestPollWaiterLetsAGoroutineWithInputRun(t *testing.T) {
 		}
 	}()
 	const roundCount = 100
-	promptCount := 0
+	responsiveCount := 0
 	for range roundCount {
 		waiter.Wait(0)
 		_, err := writer.Write([]byte{1})
@@ -36,9 +36,9 @@ func TestPollWaiterLetsAGoroutineWithInputRun(t *testing.T) {
 		for range 10 {
 			waiter.Wait(time.Minute)
 		}
-		promptCount += len(received)
+		responsiveCount += len(received)
 		<-received
 	}
 	// Another thread can take the reader's event and then lose its CPU. With runtime.Gosched, hardly any round is prompt.
-	require.Greater(t, promptCount, roundCount*3/4)
+	require.Greater(t, responsiveCount, roundCount*3/4)
 }

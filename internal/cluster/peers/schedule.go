@@ -11,9 +11,9 @@ const (
 	minProbeInterval = 200 * time.Millisecond
 	// intervalPerPeer lengthens the interval in a large cluster, to at most 33 probes per second.
 	intervalPerPeer = 30 * time.Millisecond
-	// intervalPerFellow applies instead to the stores that share a group with this node, whose reports decide
+	// intervalPerGroupPeer applies instead to the stores that share a group with this node, whose reports decide
 	// leader transfers.
-	intervalPerFellow = 10 * time.Millisecond
+	intervalPerGroupPeer = 10 * time.Millisecond
 	// minBootstrapProbeInterval replaces minProbeInterval until the node has a topology.
 	minBootstrapProbeInterval = 50 * time.Millisecond
 )
@@ -21,9 +21,9 @@ const (
 // schedule holds the pauses between two probes of one peer. It is immutable.
 type schedule struct {
 	interval time.Duration
-	// fellowInterval applies to the names in fellows. It is at most interval.
-	fellowInterval time.Duration
-	fellows        map[string]bool
+	// groupPeerInterval applies to the names in groupPeers. It is at most interval.
+	groupPeerInterval time.Duration
+	groupPeers        map[string]bool
 }
 
 // planSchedule returns the schedule of the node ownName. configuredPeerCount matters only while current is nil: all
@@ -32,34 +32,34 @@ func planSchedule(current *nodepb.Topology, ownName string, configuredPeerCount 
 	if current == nil {
 		return &schedule{interval: max(time.Duration(configuredPeerCount)*intervalPerPeer, minBootstrapProbeInterval)}
 	}
-	fellows := listFellows(current, ownName)
+	groupPeers := listGroupPeers(current, ownName)
 	return &schedule{
-		interval:       max(time.Duration(len(current.Nodes))*intervalPerPeer, minProbeInterval),
-		fellowInterval: max(time.Duration(len(fellows))*intervalPerFellow, minProbeInterval),
-		fellows:        fellows,
+		interval:          max(time.Duration(len(current.Nodes))*intervalPerPeer, minProbeInterval),
+		groupPeerInterval: max(time.Duration(len(groupPeers))*intervalPerGroupPeer, minProbeInterval),
+		groupPeers:        groupPeers,
 	}
 }
 
-// listFellows returns the names of the stores of every group that is placed on the node ownName.
-func listFellows(current *nodepb.Topology, ownName string) map[string]bool {
+// listGroupPeers returns the names of the stores of every group that is placed on the node ownName.
+func listGroupPeers(current *nodepb.Topology, ownName string) map[string]bool {
 	names := map[uint64]string{}
 	for _, node := range current.Nodes {
 		names[node.StoreId] = node.Name
 	}
-	fellows := map[string]bool{}
+	groupPeers := map[string]bool{}
 	for _, placed := range append([]*nodepb.GroupPlacement{current.Metadata}, current.Shards...) {
 		if slices.ContainsFunc(placed.GetStoreIds(), func(storeID uint64) bool { return names[storeID] == ownName }) {
 			for _, storeID := range placed.StoreIds {
-				fellows[names[storeID]] = true
+				groupPeers[names[storeID]] = true
 			}
 		}
 	}
-	return fellows
+	return groupPeers
 }
 
 func (s *schedule) getInterval(name string) time.Duration {
-	if s.fellows[name] {
-		return s.fellowInterval
+	if s.groupPeers[name] {
+		return s.groupPeerInterval
 	}
 	return s.interval
 }

@@ -100,10 +100,10 @@ func TestLeavingLeaderChoosesNoLaggingSuccessor(t *testing.T) {
 			{StoreID: 201, CaughtUp: true, CanLead: true}, {StoreID: 301, CaughtUp: true, CanLead: true, IsLagging: true},
 		},
 	}
-	excludeUnfitSuccessors(view, status.Followers)
+	excludeIneligibleLeaders(view, status.Followers)
 	require.Equal(t, &reconfiguration{voters: placed, transferTo: 201}, planStep(status, placed))
 	view.stores[201] = storeView{stable: true}
-	excludeUnfitSuccessors(view, status.Followers)
+	excludeIneligibleLeaders(view, status.Followers)
 	require.Equal(t, &reconfiguration{voters: placed}, planStep(status, placed))
 }
 

@@ -13,9 +13,9 @@ import (
 // snapshots that a store with an empty disk receives at once.
 const maxLearnerGroups = 2
 
-// excludeUnfitSuccessors clears CanLead of the followers that would hand a leadership back. A leader without a successor
+// excludeIneligibleLeaders clears CanLead of the followers that would hand a leadership back. A leader without a successor
 // removes itself, which costs one election.
-func excludeUnfitSuccessors(view *clusterView, followers []multiraft.FollowerStatus) {
+func excludeIneligibleLeaders(view *clusterView, followers []multiraft.FollowerStatus) {
 	for index, follower := range followers {
 		followers[index].CanLead = follower.CanLead && !follower.IsLagging && view.stores[follower.StoreID].acceptsLeaders
 	}
@@ -40,7 +40,7 @@ func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) erro
 	learnerGroupCount := countLearnerGroups(led, view)
 	var errs []error
 	for _, status := range led {
-		excludeUnfitSuccessors(view, status.Followers)
+		excludeIneligibleLeaders(view, status.Followers)
 		step := planReconfiguration(status, view)
 		if step == nil {
 			continue

@@ -76,11 +76,11 @@ func (p *movePlanner) resizePlacement(group uint32) []uint64 {
 	if lowered := zones.selectVoters(ranked, p.votersPerZone); len(lowered) < len(placed) && zones.hasAllZones(lowered) {
 		return lowered
 	}
-	staying := slices.DeleteFunc(slices.Clone(ranked), p.mustLeave)
-	if len(staying) == GroupZoneCount*p.votersPerZone {
+	retained := slices.DeleteFunc(slices.Clone(ranked), p.mustLeave)
+	if len(retained) == GroupZoneCount*p.votersPerZone {
 		return placed
 	}
-	if grown := p.findLargestPlacement(group, staying); len(grown) > len(staying) && zones.hasAllZones(grown) {
+	if grown := p.findLargestPlacement(group, retained); len(grown) > len(retained) && zones.hasAllZones(grown) {
 		return grown
 	}
 	// A drain waits for a spare store that is unfit for now, but not in a zone that has none.
@@ -97,12 +97,12 @@ func (p *movePlanner) resizePlacement(group uint32) []uint64 {
 }
 
 // findLargestPlacement adds reliable stores to the staying ones. It gives up one of the group's zones only if another holds more.
-func (p *movePlanner) findLargestPlacement(group uint32, staying []uint64) []uint64 {
+func (p *movePlanner) findLargestPlacement(group uint32, retained []uint64) []uint64 {
 	zones, spareIDs := p.view.zones, p.listTargets(group, p.isReliable)
-	largest := zones.fillPlacement(staying, spareIDs, p.votersPerZone, p.replicaCounts)
-	for _, zone := range slices.Sorted(maps.Keys(zones.countByZone(staying))) {
+	largest := zones.fillPlacement(retained, spareIDs, p.votersPerZone, p.replicaCounts)
+	for _, zone := range slices.Sorted(maps.Keys(zones.countByZone(retained))) {
 		isInZone := func(storeID uint64) bool { return zones[storeID] == zone }
-		keptIDs, otherIDs := slices.DeleteFunc(slices.Clone(staying), isInZone), slices.DeleteFunc(slices.Clone(spareIDs), isInZone)
+		keptIDs, otherIDs := slices.DeleteFunc(slices.Clone(retained), isInZone), slices.DeleteFunc(slices.Clone(spareIDs), isInZone)
 		if moved := zones.fillPlacement(keptIDs, otherIDs, p.votersPerZone, p.replicaCounts); len(moved) > len(largest) && zones.hasAllZones(moved) {
 			largest = moved
 		}

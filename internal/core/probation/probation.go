@@ -60,9 +60,9 @@ func (r *Record) Restart(now time.Duration) {
 // ClearRounds forgets the past rounds.
 func (r *Record) ClearRounds() { r.lateRounds = 0 }
 
-// JudgeRound ends a round, in which a Delay up to minLateDelay is never late. The members are compared with each other, so a
+// EvaluateRound ends a round, in which a Delay up to minLateDelay is never late. The members are compared with each other, so a
 // judge that is itself slow or paused blames none of them.
-func JudgeRound(now, minLateDelay time.Duration, records []*Record) {
+func EvaluateRound(now, minLateDelay time.Duration, records []*Record) {
 	delays, activeCount := make([]time.Duration, len(records)), 0
 	for index, record := range records {
 		if delays[index] = record.Delay; record.IsActive(now) {

@@ -14,17 +14,17 @@ import (
 func TestDuplicateIsRefusedWhileThePeerReconnectsToTheAddress(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2, nil)
-	peer, rightful := c.stores[1], c.stores[2]
-	listener := rightful.listener.Swap(nil)
-	dialed, err := peer.DialStore(rightful.id, transport.LaneControl)
+	peer, original := c.stores[1], c.stores[2]
+	listener := original.listener.Swap(nil)
+	dialed, err := peer.DialStore(original.id, transport.LaneControl)
 	require.NoError(t, err)
 	connection := dialed.(testConnection)
 	connection.Connect()
 	waitUntil(t, "the connection has failed", func() bool { return connection.GetState() == connectivity.TransientFailure })
-	waitUntil(t, "the rightful process runs", rightful.host.hasStarted)
+	waitUntil(t, "the rightful process runs", original.host.hasStarted)
 
-	header := rightful.host.newHeader(peer.id)
+	header := original.host.newHeader(peer.id)
 	header.Incarnation, header.WasSuperseded = newIncarnation(header.Incarnation), true
-	rightful.listener.Store(listener)
+	original.listener.Store(listener)
 	require.Equal(t, codes.AlreadyExists, status.Code(peer.host.requireNoDuplicate(t.Context(), header)))
 }

@@ -188,9 +188,9 @@ func (q *verification) isConfirmedNonVoter() bool {
 	return false
 }
 
-// conclude returns the hard state and required position with which the replica may start. The replica may
+// computeStartState returns the hard state and required position with which the replica may start. The replica may
 // have voted in the highest reported term, so its vote there is spent, on itself.
-func (q *verification) conclude(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
+func (q *verification) computeStartState(state raftlog.HardState, last raftlog.Position) (raftlog.HardState, raftlog.Position) {
 	if state.Term < q.highestTerm || state.Vote == 0 {
 		state.Term, state.Vote = q.highestTerm, q.storeID
 	}

@@ -33,7 +33,7 @@ func TestVerificationCoversAnEntryCommittedDuringItsFirstRound(t *testing.T) {
 
 	q.addReport(3, q.round, withEntry)
 	require.True(t, q.isComplete())
-	_, required := q.conclude(raftlog.HardState{Term: 2, Vote: 2}, getReportedPosition(withoutEntry))
+	_, required := q.computeStartState(raftlog.HardState{Term: 2, Vote: 2}, getReportedPosition(withoutEntry))
 	require.Equal(t, getReportedPosition(withEntry), required)
 }
 
@@ -46,7 +46,7 @@ func TestVerificationSpendsTheVoteOfTheHighestReportedTerm(t *testing.T) {
 		q.addReport(3, round, older)
 	}
 	for _, stored := range []raftlog.HardState{{Term: 2, Vote: 2}, {Term: 3}} {
-		state, _ := q.conclude(stored, getReportedPosition(older))
+		state, _ := q.computeStartState(stored, getReportedPosition(older))
 		require.Equal(t, raftlog.HardState{Term: 3, Vote: 1}, state)
 	}
 }

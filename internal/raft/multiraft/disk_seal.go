@@ -68,7 +68,7 @@ func (r *Replica) getConfigurationIndex() uint64 {
 // stores that stop together, each has either heard or reached the other.
 func (h *Host) AnnounceStop() {
 	groupsByPeer := map[uint64][]uint32{}
-	for _, storeID := range h.listFellowVoters() {
+	for _, storeID := range h.listPeerVoters() {
 		groupsByPeer[storeID] = nil
 	}
 	h.depositSeals(groupsByPeer, 0, announcementTimeout)

@@ -16,7 +16,7 @@ import (
 
 // shutDownInOrder is stop after SIGTERM.
 func (s *testStore) shutDownInOrder() {
-	for _, storeID := range s.host.listFellowVoters() {
+	for _, storeID := range s.host.listPeerVoters() {
 		isRunning := s.cluster.stores[storeID].host != nil
 		waitUntil(s.cluster.t, "exactly the running voters are connected", func() bool { return s.host.getPeer(storeID).wasConnected.Load() == isRunning })
 	}

@@ -118,7 +118,7 @@ func (v *diskVerifier) writeTailChunk(q *verification, entries []*raftpb.Entry, 
 		tail.byteCount += entryOverhead + len(entry.GetData())
 	}
 	// Raft relies on a log with a configuration change to have committed the previous one.
-	hardState, _ := q.conclude(r.log.HardState(), tail.cursor)
+	hardState, _ := q.computeStartState(r.log.HardState(), tail.cursor)
 	hardState.Commit = max(hardState.Commit, min(sourceCommit, tail.cursor.Index))
 	tail.isWriting, tail.isAbandoned = true, tail.byteCount > maxTailCopyBytes
 	// A failure of the log stops the host.

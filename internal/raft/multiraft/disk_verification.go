@@ -74,7 +74,7 @@ func (v *diskVerifier) storeVerification() {
 	r := v.replica
 	hardState, required := r.log.HardState(), r.getRequiredPosition()
 	if !v.verification.canResume() {
-		hardState, required = v.verification.conclude(hardState, r.log.LastPosition())
+		hardState, required = v.verification.computeStartState(hardState, r.log.LastPosition())
 	}
 	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, required.Index, required.Term
 	v.verification, v.startTime, r.record.Seal = nil, time.Time{}, nil

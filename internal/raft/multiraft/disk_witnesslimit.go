@@ -19,7 +19,7 @@ import (
 // An unverified disk may be a backup of one that has a seal, which an unreachable witness could confirm after a recovery. Neither
 // the backup nor the voter that had failed knows of that seal, so a recovery needs evidence that there is none.
 //
-// A store that stops, or loses a fellow voter, therefore sends a witness limit to the others: it seals only with a listed store
+// A store that stops, or loses a peer voter, therefore sends a witness limit to the others: it seals only with a listed store
 // until the receiver has durably stored another limit. The sender logs a narrower limit before it sends it, and a wider one
 // after the reply. It sends no active limit while a replica is unverified, because that disk may itself be the backup.
 
@@ -92,11 +92,11 @@ func (h *Host) recordContact(p *peer, now *time.Time) {
 	}
 }
 
-// updateWitnessLimits starts to send the current limit to each running fellow voter that lacks it.
+// updateWitnessLimits starts to send the current limit to each running peer voter that lacks it.
 func (h *Host) updateWitnessLimits() {
 	var runningIDs []uint64
 	hasLostVoter, hasUnseenVoter := false, false
-	for _, storeID := range h.listFellowVoters() {
+	for _, storeID := range h.listPeerVoters() {
 		p := h.getPeer(storeID)
 		switch contactTime := p.contactTime.Load(); {
 		case contactTime != nil && time.Since(*contactTime) <= h.options.PeerTimeout:

@@ -22,10 +22,10 @@ func (s *testStore) waitForUnlimitedWitnesses() {
 	})
 }
 
-// waitUntilAbleToSeal waits until each store has heard from its fellow voters, and has withdrawn its limits.
+// waitUntilAbleToSeal waits until each store has heard from its peer voters, and has withdrawn its limits.
 func (c *testCluster) waitUntilAbleToSeal() {
 	for _, s := range c.stores {
-		for _, storeID := range s.host.listFellowVoters() {
+		for _, storeID := range s.host.listPeerVoters() {
 			waitUntil(c.t, "the voter has reported", func() bool { return s.host.getHealth(storeID) != nil })
 		}
 		s.waitForUnlimitedWitnesses()

@@ -21,7 +21,7 @@ const (
 	// handoverRetryTicks separates two attempts, because each can refuse proposals for an election
 	// timeout.
 	handoverRetryTicks = 3 * electionTicks
-	// maxLeaderlessTicks without a leader let an unfit store campaign: its log may be the only one
+	// maxLeaderlessTicks without a leader let an ineligible store campaign: its log may be the only one
 	// that can win. It hands over once another voter has caught up.
 	maxLeaderlessTicks = 6 * electionTicks
 	// failoverTicks is how long the followers of a suspected leader repeat their ranked campaigns.
@@ -49,8 +49,8 @@ type elector struct {
 	repeatTick    int64
 	// yieldTicks counts down from the last request of a candidate that outranks this one.
 	yieldTicks int
-	// unfitTicks is how long this leader has had a reason to hand over.
-	unfitTicks int64
+	// ineligibleTicks is how long this leader has had a reason to hand over.
+	ineligibleTicks int64
 	// handoverTick is this leader's latest attempt to do so, or zero.
 	handoverTick int64
 	// leaderReport is the last health report that counted as a heartbeat.
@@ -66,7 +66,7 @@ type elector struct {
 func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
 	e.followedCommitIndex.Store(0)
-	e.changeTick, e.unfitTicks, e.handoverTick = e.tickCount, 0, 0
+	e.changeTick, e.ineligibleTicks, e.handoverTick = e.tickCount, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
 	e.silentTicks, e.campaignTicks, e.yieldTicks = 0, 0, 0
 	if leadership.LeaderID != 0 {
@@ -191,17 +191,17 @@ func (e *elector) considerHandover() {
 	blocker, isBlocker := r.machine.(Blocker)
 	isBlocked := isBlocker && blocker.IsBlocked()
 	if e.isFitToLead() && !isBlocked {
-		e.unfitTicks, e.handoverTick = 0, 0
+		e.ineligibleTicks, e.handoverTick = 0, 0
 		return
 	}
-	e.unfitTicks++
+	e.ineligibleTicks++
 	isStalled, delayTicks := r.host.isStalled(health), int64(slowDiskDelayTicks)
 	if isBlocked {
 		delayTicks = blockedDelayTicks
 	} else if health.hasSlowLinks {
 		delayTicks = slowLinksDelayTicks
 	}
-	if health.canLead && !isStalled && e.unfitTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
+	if health.canLead && !isStalled && e.ineligibleTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
 		return
 	}
 	successorID := e.chooseSuccessor(health, isBlocked)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// healthReportTicks is also the length of a round in which the peers are judged.
+	// healthReportTicks is also the length of a round in which the peers are evaluated.
 	healthReportTicks = heartbeatTicks
 	// healthLifetimeTicks is how long a peer's report counts.
 	healthLifetimeTicks = 2 * electionTicks
@@ -80,7 +80,7 @@ func (h *Host) measureHealth() {
 	}
 	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
 	var reportCount, lateCount, probationCount int
-	for _, storeID := range h.listFellowVoters() {
+	for _, storeID := range h.listPeerVoters() {
 		p := h.getPeer(storeID)
 		p.wasConnected.Store(p.incomingStreamCount.Load() > 0)
 		if report := h.getHealth(storeID); report != nil {
@@ -104,7 +104,7 @@ func (h *Host) measureHealth() {
 // Bulk proposals should then slow down, because every voter has to store them. A store that leads no group does not
 // count: it delays no write, and a failed disk would otherwise slow bulk work until its replacement.
 func (h *Host) IsOverloaded() bool {
-	return slices.ContainsFunc(append(h.listFellowVoters(), h.options.StoreID), func(storeID uint64) bool {
+	return slices.ContainsFunc(append(h.listPeerVoters(), h.options.StoreID), func(storeID uint64) bool {
 		health := h.getHealth(storeID)
 		return health != nil && health.isOverloaded
 	})
@@ -129,8 +129,8 @@ func (h *Host) leadsAnyGroup() bool {
 	return false
 }
 
-// listFellowVoters returns the other stores that vote in one of this store's groups.
-func (h *Host) listFellowVoters() []uint64 {
+// listPeerVoters returns the other stores that vote in one of this store's groups.
+func (h *Host) listPeerVoters() []uint64 {
 	var storeIDs []uint64
 	for _, r := range h.getReplicaMap() {
 		// Most groups have the same voters as the previous one.
@@ -142,9 +142,9 @@ func (h *Host) listFellowVoters() []uint64 {
 	return slices.DeleteFunc(slices.Compact(storeIDs), func(storeID uint64) bool { return storeID == h.options.StoreID })
 }
 
-// judgePeers ends a round. A peer's delay is its last round trip, or the time by which its next report is overdue, which is
+// evaluatePeers ends a round. A peer's delay is its last round trip, or the time by which its next report is overdue, which is
 // how packet loss and cuts show. This store takes part with no delay, so that the faster of two peers is the median.
-func (h *Host) judgePeers(storeIDs []uint64, now time.Duration) {
+func (h *Host) evaluatePeers(storeIDs []uint64, now time.Duration) {
 	records := []*probation.Record{{}}
 	for _, storeID := range storeIDs {
 		p := h.getPeer(storeID)
@@ -153,12 +153,12 @@ func (h *Host) judgePeers(storeIDs []uint64, now time.Duration) {
 			records = append(records, &p.probation)
 		}
 	}
-	probation.JudgeRound(now, h.tickInterval, records)
+	probation.EvaluateRound(now, h.tickInterval, records)
 }
 
 func (h *Host) broadcastHealth() {
-	health, storeIDs, now := h.health.Load(), h.listFellowVoters(), time.Since(clockOrigin)
-	h.judgePeers(storeIDs, now)
+	health, storeIDs, now := h.health.Load(), h.listPeerVoters(), time.Since(clockOrigin)
+	h.evaluatePeers(storeIDs, now)
 	for _, storeID := range storeIDs {
 		record := &h.getPeer(storeID).probation
 		report := &nodepb.StoreHealth{

@@ -295,7 +295,7 @@ func TestRemovedReplicaKeepsItsTermAndCanRejoin(t *testing.T) {
 	require.Contains(t, c.waitForConvergence(testGroup, 1, 2, 3), "a")
 }
 
-func TestUnfitLeaderHandsOverAndIsNotChosenAgain(t *testing.T) {
+func TestIneligibleLeaderHandsOverAndIsNotChosenAgain(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(s *testStore, isActive bool){
 		"stalled disk": func(s *testStore, isActive bool) { s.host.SetSyncDelay(selectDelay(isActive, time.Second)) },

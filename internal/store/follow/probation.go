@@ -96,7 +96,7 @@ func (p *probations) startRound(now, fanOutInterval time.Duration) uint64 {
 			delete(p.gateways, name)
 		}
 	}
-	probation.JudgeRound(now, minLateDelay+fanOutInterval, measured)
+	probation.EvaluateRound(now, minLateDelay+fanOutInterval, measured)
 	for _, record := range measured {
 		record.Delay = freshness.Never
 	}

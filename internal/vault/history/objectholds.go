@@ -70,12 +70,12 @@ func (h *holdApplier) ApplyLegalHolds(ctx context.Context) error {
 
 // startPass continues the stored pass if that has the same goal.
 func (h *holdApplier) startPass(ctx context.Context, state *vaultpb.ShardState, isHeld bool) error {
-	goal := state.GetFirstHeldManifest() << 1
+	target := state.GetFirstHeldManifest() << 1
 	if isHeld {
-		goal++
+		target++
 	}
 	h.cursor = holdCursor{}
-	stored, err := h.loadPassCursor(ctx, counterHoldCursor, goal)
+	stored, err := h.loadPassCursor(ctx, counterHoldCursor, target)
 	// The cursor of the opposite change must be gone before any object changes, or a later pass would resume from it.
 	if err == nil && stored.last == 0 {
 		err = stored.deleteDurably()
