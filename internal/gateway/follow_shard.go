@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/spin"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/gateway/checkpoint"
@@ -39,7 +40,7 @@ type shard struct {
 	// callerMutex is taken before mutex. See updateHolderForCaller.
 	callerMutex sync.Mutex
 
-	mutex sync.RWMutex
+	mutex spin.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
 	epoch     uint64
 	witnessed witnessedHistory

@@ -3,9 +3,9 @@ package lastuse
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/spin"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -42,7 +42,7 @@ type Tracker struct {
 }
 
 type stripe struct {
-	mutex sync.Mutex
+	mutex spin.Mutex
 	ids   []token.ID
 	// collectedIDs belongs to Run, which swaps it with ids.
 	collectedIDs []token.ID

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/spin"
 	"github.com/tessaly/registry/internal/transport/poller"
 )
 
@@ -49,7 +50,7 @@ type Barrier struct {
 	completedTime atomic.Int64
 	isFailing     atomic.Bool
 
-	mutex sync.Mutex
+	mutex spin.Mutex
 	// sender and the timers are nil outside Run.
 	sender                 Sender
 	timer, completionTimer *poller.Timer

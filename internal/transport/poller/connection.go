@@ -5,13 +5,13 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tessaly/registry/internal/base/nonblocking"
+	"github.com/tessaly/registry/internal/base/spin"
 )
 
 const (
@@ -49,7 +49,7 @@ type Connection struct {
 	hasTasks atomic.Bool
 
 	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
-	mutex sync.Mutex
+	mutex spin.Mutex
 	// attached is nil while the connection is detached, and fileDescriptor is then valid.
 	attached       *nonblocking.Connection
 	fileDescriptor int

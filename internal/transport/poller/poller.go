@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/nonblocking"
+	"github.com/tessaly/registry/internal/base/spin"
 	"github.com/tessaly/registry/internal/base/workers"
 )
 
@@ -43,7 +44,7 @@ type Poller struct {
 	isWaiting atomic.Bool
 
 	// mutex guards the remaining fields. It may be locked under a connection's mutex.
-	mutex sync.Mutex
+	mutex spin.Mutex
 	// slots is indexed by file descriptor.
 	slots []slot
 	queue turnQueue
