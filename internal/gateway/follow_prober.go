@@ -18,6 +18,9 @@ const (
 	// cost of probing then does not grow with the cluster. See journal/single-barrier.md.
 	spacingPerMessage = 100 * time.Microsecond
 	minRoundSpacing   = 200 * time.Microsecond
+	// minBusyRoundSpacing applies while the event loop is busy. Checks then also wait for a runner,
+	// and fewer rounds shorten that wait. See journal/fleet-capacity.md.
+	minBusyRoundSpacing = 400 * time.Microsecond
 	// minFullRoundSpacing applies while a store needs every probe in every round.
 	minFullRoundSpacing = 500 * time.Microsecond
 )
@@ -43,12 +46,14 @@ type prober struct {
 	hasOmittedZone   atomic.Bool
 	// roundCount belongs to SendRound.
 	roundCount int
+	// eventLoop is set before the first round, and may be nil.
+	eventLoop *poller.Poller
 }
 
 func (p *prober) run(ctx context.Context) {
 	// The public server has the same poller, and fails to start without it.
-	eventLoop, _ := poller.GetShared()
-	p.barrier.Run(ctx, p, eventLoop)
+	p.eventLoop, _ = poller.GetShared()
+	p.barrier.Run(ctx, p, p.eventLoop)
 }
 
 // ReadTime implements barrier.Sender.
@@ -76,6 +81,9 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	p.gateway.metrics.probeRounds.Inc()
 	p.gateway.metrics.probeMessages.Add(float64(messageCount))
 	spacing = max(spacing, time.Duration(messageCount)*spacingPerMessage)
+	if p.eventLoop.IsBusy() {
+		spacing = max(spacing, minBusyRoundSpacing)
+	}
 	p.rotationDeadline.Store(int64(now + spacing + maxRotationGap))
 	return spacing
 }

@@ -122,6 +122,16 @@ func (p *Poller) Close() {
 	}
 }
 
+// IsBusy reports whether several runners occupy at least half of the processors.
+func (p *Poller) IsBusy() bool {
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
+}
+
 // addConnection reports whether events of fileDescriptor will reach connection.
 func (p *Poller) addConnection(fileDescriptor int, connection *Connection) bool {
 	p.mutex.Lock()

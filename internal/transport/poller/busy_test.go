@@ -1,0 +1,15 @@
+package poller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPollerIsBusyWithSeveralRunnersOnHalfOfTheProcessors(t *testing.T) {
+	require.False(t, (*Poller)(nil).IsBusy())
+	for processorCount, minRunnerCount := range map[int]int{1: 2, 2: 2, 6: 3, 7: 4} {
+		require.False(t, (&Poller{processorCount: processorCount, runnerCount: minRunnerCount - 1}).IsBusy(), "processor_count=%d", processorCount)
+		require.True(t, (&Poller{processorCount: processorCount, runnerCount: minRunnerCount}).IsBusy(), "processor_count=%d", processorCount)
+	}
+}
