@@ -13,6 +13,6 @@ Confirming the image afterwards, by a digest of a later state, would miss a forg
 
 An image that an earlier release took is not checked again.
 
-**Tests.** `TestOneStoreCannotPlantARowThroughTheImageAfterAGap`, `TestImageMustEqualTheWitnessAfterItsWrites`. Two older tests took an image while one of two mock stores was cut off, and now have a third.
+**Tests.** `TestOneStoreCannotPlantARowThroughTheImageAfterAGap`, `TestImageMustEqualTheReferenceAfterItsWrites`. Two older tests took an image while one of two mock stores was cut off, and now have a third.
 
 **Cost.** An image is transferred twice. A copy that reaches only one store of a shard does not continue after a gap until it reaches a second.

@@ -21,6 +21,6 @@ a disk that was then rolled back, so the revocation has to hold. The store now [
 The first version let an empty replacement send the copy's only report, so the former disk was ignored on its return. A copy now says whether its storage began after `missing_since`, and the shard then hears that name again.
 Keying the reports by a storage ID was rejected: a stolen key can invent IDs. The key of a replaced copy can therefore revoke older tokens in that epoch, as that of an absent copy can.
 
-**Test.** `TestFormerDiskOfAReplacedCopyRevokes`, `TestCopyThatReturnsAfterTheAcceptanceRevokes`, `TestTrustedOlderDiskWithoutAWitnessIsQuarantined`. `tessaly verify` requires every revocation that a copy had reported as archived, and after `trust-disk` every other once the absent store has returned.
+**Test.** `TestFormerDiskOfAReplacedCopyRevokes`, `TestCopyThatReturnsAfterTheAcceptanceRevokes`, `TestTrustedOlderDiskWithoutAnObserverIsQuarantined`. `tessaly verify` requires every revocation that a copy had reported as archived, and after `trust-disk` every other once the absent store has returned.
 
 **Cost.** Each copy compares all revocations once per epoch. A token is valid between its machine's return and the merge. Lost disables and deletions are not merged, since a later enable could not be ordered against them.

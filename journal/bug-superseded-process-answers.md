@@ -10,6 +10,6 @@
 
 **Other options.** Exiting sooner only narrows the window. Having the store refuse the first host's gateway does not help any other gateway that reaches both processes.
 
-**Tests.** `TestSupersededProcessNeverAnswersFromItsLog` on processes, `TestProbeCountsNoSupersededProcess`, `TestWitnessDoesNotCountWithASupersededProcess` and `TestSupersededProcessStopsWhileItsDiskHangs`. Without the fix, the simulation's fault `second-host` failed 14 of 20 seeds.
+**Tests.** `TestSupersededProcessNeverAnswersFromItsLog` on processes, `TestProbeCountsNoSupersededProcess`, `TestGatewayStoreDoesNotCountWithASupersededProcess` and `TestSupersededProcessStopsWhileItsDiskHangs`. Without the fix, the simulation's fault `second-host` failed 14 of 20 seeds.
 
 **Cost.** 18 bytes per message with grant requests, and a few map reads per probe round; not measured. The rule holds once the gateway and both stores are upgraded.

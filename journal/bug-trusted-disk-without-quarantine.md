@@ -9,6 +9,6 @@
 **Fix.** Every such shard is quarantined. The row lists the voters that did not answer, and where the source's log ended. A returning voter reports its own end with its [merge](bug-returned-machine-kept-its-revocations.md). If all are included,
 and nothing else contradicted the disks, the quarantine ends: that is the evidence on which an ordinary reboot resumes. Logs are compared by Raft term and index, so another tail of the same length does not pass.
 
-**Test.** `TestTrustedOlderDiskWithoutAWitnessIsQuarantined`, `TestTrustingIntactDisksLosesNoHistoryAndNeedsNoAcceptance`, `TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite`.
+**Test.** `TestTrustedOlderDiskWithoutAnObserverIsQuarantined`, `TestTrustingIntactDisksLosesNoHistoryAndNeedsNoAcceptance`, `TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite`.
 
 **Cost.** After a reboot during a zone's outage, checks need a second command, `recovery accept`. So they do if the absent store returns with one uncommitted entry more.

@@ -41,7 +41,7 @@ func TestLostStoresRefuseOnceTheyReachTheVault(t *testing.T) {
 	c.waitUntilNodesReport(contradictedProblem, lost...)
 	c.requireNeverValid(lost[0], subject.Token)
 
-	// The evidence outlasts its witness and a restart, and stops writes too.
+	// The evidence outlasts its observer and a restart, and stops writes too.
 	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), lost...)...))
 	c.startNodes(lost...)
 	c.waitUntilNodesReport(contradictedProblem, lost...)
@@ -127,7 +127,7 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 	}
 }
 
-// Without a witness, the stores see a restart during an outage of the vault, after which they must serve.
+// Without an observer, the stores see a restart during an outage of the vault, after which they must serve.
 func TestRolledBackStoresServeOnlyUntilTheVaultReturns(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
@@ -142,7 +142,7 @@ func TestRolledBackStoresServeOnlyUntilTheVaultReturns(t *testing.T) {
 }
 
 func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
-	const witness, restarted = "gateway-a1", "gateway-b1"
+	const observer, restarted = "gateway-a1", "gateway-b1"
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
 	rollBack := c.saveStores()
@@ -151,7 +151,7 @@ func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
 
 	require.NoError(t, c.KillNodes(restarted))
 	rollBack()
-	c.requireNeverValid(witness, subject.Token)
+	c.requireNeverValid(observer, subject.Token)
 	c.waitUntilNodesReport(contradictedProblem, devcluster.ListNames(c.ListNodes(devcluster.RoleStore))...)
 	c.startNodes(restarted)
 	c.waitUntilListening(restarted)
@@ -167,22 +167,22 @@ func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
 
 // No store has an entry with the gateway's sequence any more, so no hash can be compared.
 func TestGatewayRefusesRolledBackStoresWithATruncatedLog(t *testing.T) {
-	const witness = "gateway-a1"
+	const observer = "gateway-a1"
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, GatewaysPerZone: 1, ShardCount: 1, ConfigOverrides: buildShortLogOverrides()})
 	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	subject := c.createAccountWithToken(ledgerAccount)
 	rollBack := c.saveStores()
 	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	c.requireInvalid(subject.Token, reasonRevoked)
-	require.NoError(t, errors.Join(c.PauseNode(witness), c.KillNodes("gateway-b1", "gateway-c1")))
-	witnessedIndex := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetLastIndex()
+	require.NoError(t, errors.Join(c.PauseNode(observer), c.KillNodes("gateway-b1", "gateway-c1")))
+	observedIndex := c.getReplica(c.waitForLeader(ledgerAccount, stores...), ledgerAccount).GetLastIndex()
 	rollBack()
 	c.startNodes("gateway-b1")
 	require.NoError(t, c.WaitUntilReady(c.ctx, "gateway-b1"))
 	c.operator = c.openGatewayClient("gateway-b1")
 	for _, name := range stores {
 		// The margin covers the Raft entries that have no sequence.
-		for c.getReplica(name, ledgerAccount).GetFirstIndex() < witnessedIndex+50 {
+		for c.getReplica(name, ledgerAccount).GetFirstIndex() < observedIndex+50 {
 			c.commitWrite(client.UpdateAccount{Name: ledgerAccount, Document: new(generateDocument(64 << 10))})
 		}
 	}
@@ -190,9 +190,9 @@ func TestGatewayRefusesRolledBackStoresWithATruncatedLog(t *testing.T) {
 	require.NoError(t, c.KillNodes(stores...))
 	c.startNodes(stores...)
 
-	require.NoError(t, c.ResumeNode(witness))
-	c.requireNeverValid(witness, subject.Token)
-	c.waitUntilNodesReport(contradictedProblem, witness, "gateway-b1")
+	require.NoError(t, c.ResumeNode(observer))
+	c.requireNeverValid(observer, subject.Token)
+	c.waitUntilNodesReport(contradictedProblem, observer, "gateway-b1")
 }
 
 // By Raft's rule the rolled-back stores have the newer log, so the recovery continues from them.

@@ -25,7 +25,7 @@ func (c *restoreCluster) trustOneShard(args ...string) trustDiskOutput {
 	return c.trustDisks(nil, args...)
 }
 
-func TestTrustedOlderDiskWithoutAWitnessIsQuarantined(t *testing.T) {
+func TestTrustedOlderDiskWithoutAnObserverIsQuarantined(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, ShardCount: 1})
 	lost := c.createAccountWithToken(ledgerAccount)
 	c.loseWritesOfA1(lost)

@@ -127,7 +127,7 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 	}
 }
 
-// isContradicted reports whether a witness knows of committed writes that the index of the check's shard lacks.
+// isContradicted reports whether an observer knows of committed writes that the index of the check's shard lacks.
 func (c *check) isContradicted() bool {
 	return c.gateway.options.Topology.IsContradicted(c.shard.number)
 }

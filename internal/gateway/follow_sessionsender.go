@@ -120,9 +120,9 @@ func (s *sessionSender) collectMessage(now freshness.Instant) *nodepb.FollowRequ
 			delete(s.shards, scheduled)
 		}
 	}
-	if witness := gateway.options.LocalStore; witness != nil && len(message.GetGrantRequests()) > 0 {
-		message.WitnessStoreId = witness.ID()
-		message.WitnessIncarnation, message.LeaderIncarnation = witness.GetIncarnation(witness.ID()), witness.GetIncarnation(s.session.storeID)
+	if localStore := gateway.options.LocalStore; localStore != nil && len(message.GetGrantRequests()) > 0 {
+		message.WitnessStoreId = localStore.ID()
+		message.WitnessIncarnation, message.LeaderIncarnation = localStore.GetIncarnation(localStore.ID()), localStore.GetIncarnation(s.session.storeID)
 	}
 	return message
 }

@@ -111,17 +111,17 @@ func (l *snapshotLoader) hasReplicaInZone(target *shard) bool {
 func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source *session) error {
 	start := time.Now()
 	loaded := index.New(uint32(len(l.getShards())))
-	witnessed, epoch := target.getWitnessedHistory()
+	observed, epoch := target.getObservedHistory()
 	isExcluded := false
 	position, err := l.readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error {
-		if isExcluded = witnessed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < witnessed.sequence {
-			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), witnessed.sequence)
+		if isExcluded = observed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < observed.sequence {
+			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), observed.sequence)
 		}
 		return nil
 	})
 	if err == nil && isExcluded && loaded.GetEpoch() == epoch {
-		l.reportContradiction(target.number, epoch, witnessed.getPosition())
-		err = fmt.Errorf("the stores' history lacks committed sequence=%d", witnessed.sequence)
+		l.reportContradiction(target.number, epoch, observed.getPosition())
+		err = fmt.Errorf("the stores' history lacks committed sequence=%d", observed.sequence)
 	}
 	if err != nil {
 		loaded.Free()

@@ -22,16 +22,16 @@ type LocalStore interface {
 	HasPendingAcknowledgement(storeID uint64) bool
 }
 
-// shardWitness implements freshness.Witness.
-type shardWitness struct {
+// shardLocalStore implements freshness.Witness.
+type shardLocalStore struct {
 	store LocalStore
 	shard uint32
 }
 
-func (w shardWitness) ReadTerm() uint64 { return w.store.ReadConfirmableTerm(w.shard) }
+func (w shardLocalStore) ReadTerm() uint64 { return w.store.ReadConfirmableTerm(w.shard) }
 
-func (w shardWitness) ConfirmTerm() uint64 { return w.store.ConfirmTerm(w.shard) }
+func (w shardLocalStore) ConfirmTerm() uint64 { return w.store.ConfirmTerm(w.shard) }
 
-func (w shardWitness) ReadReleasedFloor(term uint64) uint64 {
+func (w shardLocalStore) ReadReleasedFloor(term uint64) uint64 {
 	return w.store.ReadReleasedFloor(w.shard, term)
 }

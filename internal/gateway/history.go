@@ -16,8 +16,8 @@ type witnessedHistory struct {
 	isContradicted bool
 }
 
-// getWitnessedHistory also returns the epoch that it belongs to.
-func (s *shard) getWitnessedHistory() (witnessedHistory, uint64) {
+// getObservedHistory also returns the epoch that it belongs to.
+func (s *shard) getObservedHistory() (witnessedHistory, uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.witnessed, s.epoch
@@ -34,11 +34,11 @@ func (w witnessedHistory) isExcludedBy(first *nodepb.SnapshotChunk) bool {
 
 // isStopped reports whether the shard needs a recovery, and passes on a leader's report that it does.
 func (l *snapshotLoader) isStopped(target *shard) bool {
-	witnessed, epoch := target.getWitnessedHistory()
-	if witnessed.isContradicted {
-		l.reportContradiction(target.number, epoch, witnessed.getPosition())
+	observed, epoch := target.getObservedHistory()
+	if observed.isContradicted {
+		l.reportContradiction(target.number, epoch, observed.getPosition())
 	}
-	return witnessed.isContradicted || l.options.Topology.HasFinalContradiction(target.number)
+	return observed.isContradicted || l.options.Topology.HasFinalContradiction(target.number)
 }
 
 // reportContradiction stops the shard on every node.
@@ -47,7 +47,7 @@ func (l *snapshotLoader) reportContradiction(shard uint32, epoch uint64, known *
 	if cache.HasFinalContradiction(shard) || cache.GetShardEpoch(shard) != epoch {
 		return
 	}
-	witness := "gateway:" + l.options.Credentials.Identity().Name
-	err := cache.RecordContradictions(witness, []*nodepb.Contradiction{{Shard: shard, Epoch: epoch, Witness: witness, CommitTime: known.CommitTime}})
+	observer := "gateway:" + l.options.Credentials.Identity().Name
+	err := cache.RecordContradictions(observer, []*nodepb.Contradiction{{Shard: shard, Epoch: epoch, Witness: observer, CommitTime: known.CommitTime}})
 	l.options.Logger.Error("the stores' history lacks committed writes, so the shard stops until a recovery", "shard", shard, "epoch", epoch, "sequence", known.Sequence, "write_error", err)
 }

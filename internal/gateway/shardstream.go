@@ -151,7 +151,7 @@ func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, n
 		if isHeldBack = s.holder.NeedsRequest(); isHeldBack && mayRequest {
 			request := s.holder.CreateRequest(now, leaseRequested)
 			message.GrantRequests = append(message.GrantRequests, &nodepb.GrantRequest{
-				Shard: s.number, HolderId: holderID, RequestNumber: request.Number, LeaseRequested: request.LeaseRequested, WitnessTerm: request.WitnessTerm,
+				Shard: s.number, HolderId: holderID, RequestNumber: request.Number, LeaseRequested: request.LeaseRequested, WitnessTerm: request.LocalStoreTerm,
 			})
 			isHeldBack = false
 		}

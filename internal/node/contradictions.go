@@ -35,15 +35,15 @@ func (n *node) getPeerReport(storeID uint64) *nodepb.ProbeResponse {
 // listHistoryProblems names the shards that wait after a cold start or are contradicted, and the abandoned replicas that are not merged.
 func (n *node) listHistoryProblems() (problems []string) {
 	var shards []uint32
-	var witnesses []string
+	var observers []string
 	for shard := range n.topology.Get().GetShardCount() {
 		for _, contradiction := range n.topology.ListContradictions(shard) {
-			shards, witnesses = append(shards, shard), append(witnesses, contradiction.GetWitness())
+			shards, observers = append(shards, shard), append(observers, contradiction.GetWitness())
 		}
 	}
-	if slices.Sort(witnesses); len(shards) > 0 {
+	if slices.Sort(observers); len(shards) > 0 {
 		problems = append(problems, fmt.Sprintf("shards %v: checks are refused, because %v know of committed writes that the stores lack; see 'Contradicted history' in the runbook",
-			slices.Compact(shards), slices.Compact(witnesses)))
+			slices.Compact(shards), slices.Compact(observers)))
 	}
 	if n.store != nil {
 		if overdue := slices.DeleteFunc(n.store.ListOverdueColdStarts(), n.topology.IsContradicted); len(overdue) > 0 {

@@ -9,20 +9,20 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-// Witness is the store in the process of a task's gateway. See nodepb.WriteCall.witness_id.
-type Witness struct {
+// GatewayStore is the store in the process of a task's gateway. See nodepb.WriteCall.witness_id.
+type GatewayStore struct {
 	StoreID uint64
 	// SendOffer takes results that may be revealed once the offer is accepted. It must not block.
 	SendOffer func([]*tessalyv1.WriteResult, *nodepb.CommitOffer)
 }
 
-// buildWitness returns nil unless a call of the stream of ctx names one. An offer is only sent on a shared link.
-func buildWitness(ctx context.Context, call *nodepb.WriteCall) *Witness {
+// buildGatewayStore returns nil unless a call of the stream of ctx names one. An offer is only sent on a shared link.
+func buildGatewayStore(ctx context.Context, call *nodepb.WriteCall) *GatewayStore {
 	if call.GetWitnessId() == 0 {
 		return nil
 	}
 	callID := call.GetCallId()
-	return &Witness{StoreID: call.GetWitnessId(), SendOffer: func(results []*tessalyv1.WriteResult, offer *nodepb.CommitOffer) {
+	return &GatewayStore{StoreID: call.GetWitnessId(), SendOffer: func(results []*tessalyv1.WriteResult, offer *nodepb.CommitOffer) {
 		transport.TrySend(ctx, &nodepb.WriteReplies{Replies: []*nodepb.WriteReply{{CallId: callID, Results: results, Offer: offer}}}, 0)
 	}}
 }
@@ -30,14 +30,14 @@ func buildWitness(ctx context.Context, call *nodepb.WriteCall) *Witness {
 // offerCommits follows the proposal of jobs, which has index in the Raft log and ends at sequence.
 func (l *leader) offerCommits(jobs []*job, index, sequence uint64) {
 	for _, proposed := range jobs {
-		witness := proposed.Witness
-		if witness == nil || !topology.IsUpgraded(l.options.Topology.Get()) {
+		gatewayStore := proposed.GatewayStore
+		if gatewayStore == nil || !topology.IsUpgraded(l.options.Topology.Get()) {
 			continue
 		}
-		l.replica.raft.OfferCommit(l.term, index, witness.StoreID, func(offer *nodepb.CommitOffer) {
+		l.replica.raft.OfferCommit(l.term, index, gatewayStore.StoreID, func(offer *nodepb.CommitOffer) {
 			l.options.Raft.Multiplexer.Post(func() {
 				if !proposed.submission.isFinished.Load() && l.publisher.Promise(sequence) {
-					witness.SendOffer(proposed.outcome.Results, offer)
+					gatewayStore.SendOffer(proposed.outcome.Results, offer)
 				}
 			})
 		})

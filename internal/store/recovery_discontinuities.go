@@ -42,7 +42,7 @@ func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.
 	return err
 }
 
-// recordDivergence notes in the recovery where the store's history, which ends at own, may have left that of a witness. It returns
+// recordDivergence notes in the recovery where the store's history, which ends at own, may have left that of an observer. It returns
 // the time of the last entry that both are known to have.
 func (b *epochBuilder) recordDivergence(own *logentry.HistoryEnd) (sharedTime int64, err error) {
 	shared := &logentry.Position{Sequence: own.GetCommittedSequence(), CommitTime: own.GetCommittedTime()}

@@ -52,7 +52,7 @@ type ArchivedState struct {
 }
 
 // isTermCurrent reports whether a leader of term may act. It may not if a recovery has ended its epoch, or may
-// have done so while this store was not running, or if a witness has shown that its history lacks writes.
+// have done so while this store was not running, or if an observer has shown that its history lacks writes.
 func (s *Store) isTermCurrent(shard uint32, term uint64) bool {
 	return term >= s.options.Topology.GetShardEpoch(shard) && s.options.IsTopologyRecent() && !s.options.Topology.HasFinalContradiction(shard)
 }

@@ -63,8 +63,8 @@ func (s *Store) JoinEpoch(shard uint32, epoch uint64, read func(*logentry.Positi
 // FindMissingPositions returns the positions that the store's replicas, the uncommitted ends of their logs included, lack.
 func (s *Store) FindMissingPositions(positions []*nodepb.WitnessedPosition) (missing []*nodepb.WitnessedPosition, err error) {
 	logs := map[uint32]*survivingLog{}
-	for _, witnessed := range positions {
-		shard := witnessed.GetShard()
+	for _, observed := range positions {
+		shard := observed.GetShard()
 		if logs[shard] == nil {
 			found := s.getReplica(shard)
 			if found == nil {
@@ -74,8 +74,8 @@ func (s *Store) FindMissingPositions(positions []*nodepb.WitnessedPosition) (mis
 				return nil, err
 			}
 		}
-		if !logs[shard].includes(witnessed.GetPosition()) {
-			missing = append(missing, witnessed)
+		if !logs[shard].includes(observed.GetPosition()) {
+			missing = append(missing, observed)
 		}
 	}
 	return missing, nil

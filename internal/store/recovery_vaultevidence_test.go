@@ -15,16 +15,16 @@ func TestVaultEvidenceLastsUntilItIsWithdrawn(t *testing.T) {
 	type report = nodepb.AcknowledgeArchiveRequest
 	for name, test := range map[string]struct {
 		evidence *nodepb.Contradiction
-		witness  string
+		observer string
 		next     *report
 		expected bool
 	}{
-		"the witness agrees again":       {witness: "a"},
-		"the witness has restarted":      {witness: "a", next: &report{UncomparedShards: []uint32{0}}, expected: true},
-		"another copy agrees":            {witness: "b", expected: true},
-		"a later epoch is not withdrawn": {evidence: &nodepb.Contradiction{CommitTime: 50}, witness: "a", expected: true},
-		"an epoch in the future":         {evidence: &nodepb.Contradiction{CommitTime: now + 1}, witness: "b"},
-		"evidence against another epoch": {evidence: &nodepb.Contradiction{Epoch: 7, CommitTime: 50}, witness: "b"},
+		"the observer agrees again":      {observer: "a"},
+		"the observer has restarted":     {observer: "a", next: &report{UncomparedShards: []uint32{0}}, expected: true},
+		"another copy agrees":            {observer: "b", expected: true},
+		"a later epoch is not withdrawn": {evidence: &nodepb.Contradiction{CommitTime: 50}, observer: "a", expected: true},
+		"an epoch in the future":         {evidence: &nodepb.Contradiction{CommitTime: now + 1}, observer: "b"},
+		"evidence against another epoch": {evidence: &nodepb.Contradiction{Epoch: 7, CommitTime: 50}, observer: "b"},
 	} {
 		if test.evidence == nil {
 			test.evidence = &nodepb.Contradiction{CommitTime: 50, Provisional: true}
@@ -34,8 +34,8 @@ func TestVaultEvidenceLastsUntilItIsWithdrawn(t *testing.T) {
 			cache, err := topology.OpenCache(path)
 			require.NoError(t, err)
 			require.NoError(t, cache.Update(&nodepb.Topology{Version: 1, ShardCount: 1}))
-			recordReport := func(witness string, request *report) {
-				require.NoError(t, evidence.recordReport(cache, witness, request, now))
+			recordReport := func(observer string, request *report) {
+				require.NoError(t, evidence.recordReport(cache, observer, request, now))
 				if hasRestarts {
 					evidence = new(vaultEvidence)
 					cache, err = topology.OpenCache(path)
@@ -43,7 +43,7 @@ func TestVaultEvidenceLastsUntilItIsWithdrawn(t *testing.T) {
 				}
 			}
 			recordReport("a", &report{Contradictions: []*nodepb.Contradiction{test.evidence}})
-			recordReport(test.witness, test.next)
+			recordReport(test.observer, test.next)
 			require.Equal(t, test.expected, cache.IsContradicted(0), "%s: has_restarts=%t", name, hasRestarts)
 		}
 	}

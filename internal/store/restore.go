@@ -227,7 +227,7 @@ func (s *Store) waitForCommittedEntries(ctx context.Context, shard uint32) error
 	}
 	sequence := found.getNewestState().GetPosition().GetSequence()
 	if running := found.leader.Load(); running != nil {
-		// A witness may know of a commit before the leader does.
+		// A gateway store may know of a commit before the leader does.
 		sequence = max(sequence, s.ReadReleasedFloor(shard, running.term))
 	}
 	return convertReadError(found.applier.waitUntil(ctx, func(state *storepb.AppliedState) bool { return state.GetPosition().GetSequence() >= sequence }))

@@ -36,10 +36,10 @@ func (s *Store) StartWrite(ctx context.Context, request *nodepb.WriteRequest, do
 	s.startWrite(ctx, request, nil, done)
 }
 
-func (s *Store) startWrite(ctx context.Context, request *nodepb.WriteRequest, witness *Witness, done func([]*tessalyv1.WriteResult, error)) {
+func (s *Store) startWrite(ctx context.Context, request *nodepb.WriteRequest, gatewayStore *GatewayStore, done func([]*tessalyv1.WriteResult, error)) {
 	tasks := s.buildWriteTasks(request)
 	if len(tasks) == 1 {
-		tasks[0].Witness = witness
+		tasks[0].GatewayStore = gatewayStore
 	}
 	s.submitParts(ctx, request.GetShard(), tasks, func(outcome registry.Outcome, err error) { done(outcome.Results, err) })
 }
@@ -69,7 +69,7 @@ func (s *shardService) receiveWrites(ctx context.Context, stream nodepb.ShardSer
 		}
 		for _, call := range message.GetCalls() {
 			callID := call.GetCallId()
-			s.store.startWrite(ctx, call.GetRequest(), buildWitness(ctx, call), func(results []*tessalyv1.WriteResult, err error) {
+			s.store.startWrite(ctx, call.GetRequest(), buildGatewayStore(ctx, call), func(results []*tessalyv1.WriteResult, err error) {
 				failure := status.Convert(err)
 				reply := &nodepb.WriteReply{CallId: callID, Results: results, StatusCode: uint32(failure.Code()), StatusMessage: failure.Message()}
 				maxDelay := frames.ComputeDelay(s.store.options.Clock.Monotonic(), s.store.hub.GetFanOutInterval())

@@ -36,8 +36,8 @@ type Task struct {
 	// Pacer, unless nil, delays the task until PacedBytes are due. Its shard's other tasks pass it meanwhile.
 	Pacer      *pacing.Pacer
 	PacedBytes int
-	// Witness is nil unless the task is the only one of its submission.
-	Witness *Witness
+	// GatewayStore is nil unless the task is the only one of its submission.
+	GatewayStore *GatewayStore
 	// Evaluate is called at most once, and never concurrently with that of another task of the shard.
 	// The call can outlast a cancelled Submit. An error fails only this task, and creates no entry.
 	Evaluate func(reader registry.Reader, environment registry.Environment) (registry.Outcome, error)

@@ -67,12 +67,12 @@ func OpenCache(path string) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	byWitness := map[string][]*nodepb.Contradiction{}
+	byObserver := map[string][]*nodepb.Contradiction{}
 	for _, listed := range stored.GetContradictions() {
-		byWitness[listed.Witness] = append(byWitness[listed.Witness], listed)
+		byObserver[listed.Witness] = append(byObserver[listed.Witness], listed)
 	}
-	for witness, listed := range byWitness {
-		cache.updateContradictions(witness, listed)
+	for observer, listed := range byObserver {
+		cache.updateContradictions(observer, listed)
 	}
 	return cache, nil
 }

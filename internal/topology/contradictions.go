@@ -31,7 +31,7 @@ type contradictionTable struct {
 }
 
 // RecordContradictions takes all the evidence that the node source has. Provisional evidence replaces that source's
-// earlier one, and is stored if source is its witness. Any other is stored and lasts until the shard has a new epoch.
+// earlier one, and is stored if source is its observer. Any other is stored and lasts until the shard has a new epoch.
 // It takes effect even if the write fails.
 func (c *Cache) RecordContradictions(source string, reported []*nodepb.Contradiction) error {
 	table := &c.contradictions
@@ -59,7 +59,7 @@ func (c *Cache) updateContradictions(source string, reported []*nodepb.Contradic
 	if table.provisional == nil {
 		table.provisional = map[string][]*nodepb.Contradiction{}
 	}
-	previous := table.listWitnessed(source)
+	previous := table.listOwnEvidence(source)
 	delete(table.provisional, source)
 	table.final = slices.DeleteFunc(table.final, func(known *nodepb.Contradiction) bool { return !c.isCurrent(known) })
 	for _, added := range reported {
@@ -80,7 +80,7 @@ func (c *Cache) updateContradictions(source string, reported []*nodepb.Contradic
 		return left.Shard == right.Shard && left.Epoch == right.Epoch
 	}
 	slices.SortFunc(table.provisional[source], func(left, right *nodepb.Contradiction) int { return cmp.Compare(left.Shard, right.Shard) })
-	if !slices.EqualFunc(previous, table.listWitnessed(source), isSameStop) {
+	if !slices.EqualFunc(previous, table.listOwnEvidence(source), isSameStop) {
 		defer table.isFileOutdated.Store(true)
 	}
 	var published *nodepb.ContradictionList
@@ -119,20 +119,20 @@ func (c *Cache) ListFinalContradictions() []*nodepb.Contradiction {
 	return c.filterContradictions(isFinal)
 }
 
-// ListReportableContradictions also returns the provisional evidence that its witness has reported to this node. Passing
+// ListReportableContradictions also returns the provisional evidence that its observer has reported to this node. Passing
 // on any other would let two nodes keep it after its withdrawal.
 func (c *Cache) ListReportableContradictions() []*nodepb.Contradiction {
 	table, listed := &c.contradictions, c.ListFinalContradictions()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for source := range table.provisional {
-		listed = append(listed, table.listWitnessed(source)...)
+		listed = append(listed, table.listOwnEvidence(source)...)
 	}
 	return listed
 }
 
-// listWitnessed returns the provisional evidence from source, unless source has only passed it on. It requires t.mutex.
-func (t *contradictionTable) listWitnessed(source string) []*nodepb.Contradiction {
+// listOwnEvidence returns the provisional evidence from source, unless source has only passed it on. It requires t.mutex.
+func (t *contradictionTable) listOwnEvidence(source string) []*nodepb.Contradiction {
 	if reported := t.provisional[source]; len(reported) > 0 && reported[0].Witness == source {
 		return reported
 	}

@@ -39,7 +39,7 @@ func (m *Manager) inspectNodes(ctx context.Context, names []string) (answers inv
 		if response == nil {
 			unreachable = append(unreachable, names[index])
 		} else if member, _ := m.options.Topology.NodeByName(names[index]); member.GetRestricted() {
-			// A gateway certificate is a witness, and nothing else.
+			// A gateway certificate is an observer, and nothing else.
 			answers = append(answers, &nodepb.InspectGroupsResponse{
 				Node: member, TopologyVersion: min(response.TopologyVersion, m.options.Topology.Get().GetVersion()), GatewayPositions: response.GatewayPositions,
 			})

@@ -181,7 +181,7 @@ func (m *Manager) inspectMembers(ctx context.Context, a *assessment, shardCount 
 	return nil
 }
 
-// findLostGroups selects the groups that lack a quorum, and the shards whose history a witness contradicts.
+// findLostGroups selects the groups that lack a quorum, and the shards whose history an observer contradicts.
 func (a *assessment) findLostGroups(withoutVault bool, isContradicted func(shard uint32) bool) error {
 	a.plan.TopologyVersion = new(a.topology.Version)
 	a.plan.MetadataLost = !a.isRecoveredSincePlan(a.topology.Metadata) && a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)

@@ -101,22 +101,22 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 func (m *Manager) compareShard(ctx context.Context, answers inventory, group uint32, fromVault bool) (*tessalyv1.TrustedShard, error) {
 	survivor := answers.findSurvivor(group)
 	described := &tessalyv1.TrustedShard{Shard: group - store.GetGroup(0), Source: survivor.Node.Name}
-	request, vaultCopies, witnesses := new(nodepb.CompareHistoryRequest), map[string]bool{}, map[string]bool{}
+	request, vaultCopies, observers := new(nodepb.CompareHistoryRequest), map[string]bool{}, map[string]bool{}
 	for _, answer := range answers {
-		for _, witnessed := range slices.Concat(answer.GatewayPositions, answer.VaultPositions) {
-			if witnessed.Shard == described.Shard {
-				request.Positions = append(request.Positions, witnessed)
+		for _, observed := range slices.Concat(answer.GatewayPositions, answer.VaultPositions) {
+			if observed.Shard == described.Shard {
+				request.Positions = append(request.Positions, observed)
 			}
 		}
-		for _, witnessed := range answer.VaultPositions {
-			vaultCopies[witnessed.Witness] = true
+		for _, observed := range answer.VaultPositions {
+			vaultCopies[observed.Witness] = true
 		}
 		if replica := answer.Replicas[group]; replica.GetOlderCopy() || !meetsRequiredPosition(survivor.Replicas[group], replica) {
-			witnesses["store:"+answer.Node.Name] = true
+			observers["store:"+answer.Node.Name] = true
 		}
 	}
 	for _, contradiction := range m.options.Topology.ListContradictions(described.Shard) {
-		witnesses[contradiction.Witness] = true
+		observers[contradiction.Witness] = true
 	}
 	client, err := m.dialPeer(described.Source)
 	if err != nil {
@@ -127,10 +127,10 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 		return nil, apierror.New(reasonUnavailable, "compare shard=%d on store %q: %v", described.Shard, described.Source, err)
 	}
 	for _, missing := range response.GetMissingPositions() {
-		witnesses[missing.Witness] = true
+		observers[missing.Witness] = true
 		described.AwaitsVault = described.AwaitsVault || fromVault && vaultCopies[missing.Witness]
 	}
-	described.ContradictedBy = slices.Sorted(maps.Keys(witnesses))
+	described.ContradictedBy = slices.Sorted(maps.Keys(observers))
 	return described, nil
 }
 

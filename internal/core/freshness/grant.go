@@ -62,11 +62,11 @@ func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRe
 	g := &h.grants
 	g.last, g.isDue = h.createSentRequest(now), false
 	request := GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
-	if h.witness != nil {
+	if h.localStore != nil {
 		// The term vouches only for the queries that arrived before it was read.
-		request.WitnessTerm = h.witness.ReadTerm()
+		request.LocalStoreTerm = h.localStore.ReadTerm()
 	}
-	g.last.isWitnessed = request.WitnessTerm != 0
+	g.last.hasLocalStoreTerm = request.LocalStoreTerm != 0
 	g.outstanding = appendOutstanding(g.outstanding, g.last)
 	g.unansweredSince = min(g.unansweredSince, now.Monotonic)
 	return request
@@ -88,7 +88,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	g.sequence, g.sequenceSendTime = grant.Sequence, request.sendTime.Monotonic
 	g.hasCaughtUp = g.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
 	g.renewalInterval = maxRenewalInterval
-	if grant.LeaseDuration > 0 && !h.isClosed && (!request.isWitnessed || h.confirmLeader()) {
+	if grant.LeaseDuration > 0 && !h.isClosed && (!request.hasLocalStoreTerm || h.confirmLeader()) {
 		g.renewalInterval = min(grant.LeaseDuration/8*renewalEighths, maxRenewalInterval)
 		// Rule 12: the leader still counts what an earlier subscription has acknowledged.
 		g.nextLease = lease{sequence: max(grant.Sequence, g.acknowledged), end: Instant{
@@ -99,10 +99,10 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	h.advance(request.number, grant.Sequence)
 }
 
-// confirmLeader implements rule 16 for a lease whose quorum may have been the leader and the witness. Confirming at the
+// confirmLeader implements rule 16 for a lease whose quorum may have been the leader and the local store. Confirming at the
 // request instead would postpone the end of the assumed leases for as long as requests go to a dead leader.
 func (h *Holder[Change]) confirmLeader() bool {
-	term := h.witness.ConfirmTerm()
+	term := h.localStore.ConfirmTerm()
 	return term != 0 && term <= h.term
 }
 

@@ -40,8 +40,8 @@ type Instant struct {
 // A Holder is not safe for concurrent use, but TryAnswer and the getters only read it.
 type Holder[Change any] struct {
 	id HolderID
-	// witness is nil if the process has no store.
-	witness Witness
+	// localStore is nil if the process has no store.
+	localStore Witness
 	// base is the position of the table. It is at least released, which may be below the snapshot's sequence.
 	base                       Position
 	released, snapshotSequence uint64
@@ -64,18 +64,18 @@ type Holder[Change any] struct {
 
 // sentRequest is a grant request.
 type sentRequest struct {
-	number      uint64
-	sendTime    Instant
-	isWitnessed bool
+	number            uint64
+	sendTime          Instant
+	hasLocalStoreTerm bool
 }
 
 // NewHolder returns a holder whose table contains the state at snapshot, released or not. The
 // id must be new (rule 6): the leader may count an earlier process's acknowledgements, which this
 // table does not reflect.
-func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, witness Witness) *Holder[Change] {
+func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, localStore Witness) *Holder[Change] {
 	return &Holder[Change]{
 		id:               id,
-		witness:          witness,
+		localStore:       localStore,
 		base:             snapshot,
 		snapshotSequence: snapshot.Sequence,
 		changes:          newPendingChanges(table),

@@ -228,12 +228,12 @@ func (*rowQuery) Read() freshness.Dependencies {
 }
 func (*rowQuery) IsAffectedBy(change) bool { return true }
 
-// leadingWitness is the leader of term 1, which has released nothing after its floor.
-type leadingWitness struct{ floor uint64 }
+// leadingLocalStore is the leader of term 1, which has released nothing after its floor.
+type leadingLocalStore struct{ floor uint64 }
 
-func (*leadingWitness) ReadTerm() uint64                  { return 1 }
-func (*leadingWitness) ConfirmTerm() uint64               { return 1 }
-func (w *leadingWitness) ReadReleasedFloor(uint64) uint64 { return w.floor }
+func (*leadingLocalStore) ReadTerm() uint64                  { return 1 }
+func (*leadingLocalStore) ConfirmTerm() uint64               { return 1 }
+func (w *leadingLocalStore) ReadReleasedFloor(uint64) uint64 { return w.floor }
 
 // newHolderWithPendingChange returns a holder in term 1, for which sequence 1 is released and sequence 2 changes row 0.
 func newHolderWithPendingChange(local freshness.Witness) *freshness.Holder[change] {
@@ -246,7 +246,7 @@ func newHolderWithPendingChange(local freshness.Witness) *freshness.Holder[chang
 }
 
 func TestLeaderInTheProcessSparesALeasedQueryTheWaitForARelease(t *testing.T) {
-	leader, now := &leadingWitness{floor: 1}, freshness.Instant{Wall: wallOrigin}
+	leader, now := &leadingLocalStore{floor: 1}, freshness.Instant{Wall: wallOrigin}
 	holder := newHolderWithPendingChange(leader)
 	require.False(t, holder.TryAnswer(now, now.Wall, new(rowQuery)), "without a lease, the leader may be deposed")
 	request := holder.CreateRequest(now, true)

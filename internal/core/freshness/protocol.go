@@ -31,11 +31,11 @@ type GrantRequest struct {
 	Holder         HolderID
 	Number         uint64
 	LeaseRequested bool
-	// WitnessTerm is the witness's term after the request was created, or zero.
-	WitnessTerm uint64
+	// LocalStoreTerm is the local store's term after the request was created, or zero.
+	LocalStoreTerm uint64
 }
 
-// Witness is the shard's replica in the holder's process.
+// Witness is the shard's replica on the local store, in the holder's process.
 type Witness interface {
 	// ReadTerm returns the replica's Raft term, or zero if it cannot vouch for one.
 	ReadTerm() uint64

@@ -162,9 +162,9 @@ func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
 	// Rule 2: the result is that at the floor only if no change between the two could alter it.
 	keys := candidate.query.Read()
 	candidate.blockedOn = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, candidate.floor)
-	if candidate.blockedOn != 0 && h.witness != nil {
+	if candidate.blockedOn != 0 && h.localStore != nil {
 		// Rule 17, with the leader in this process.
-		if floor := h.witness.ReadReleasedFloor(h.term); floor != 0 && floor < candidate.blockedOn {
+		if floor := h.localStore.ReadReleasedFloor(h.term); floor != 0 && floor < candidate.blockedOn {
 			candidate.floor, candidate.blockedOn = floor, h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, floor)
 		}
 	}

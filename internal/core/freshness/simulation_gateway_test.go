@@ -54,7 +54,7 @@ func (g *simulatedGateway) start() {
 	g.table, _ = g.simulator.history.buildState(sequence)
 	g.incarnation++
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
-		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.Witness](g.simulator, nil, witness{g.simulator, g.number}))
+		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.Witness](g.simulator, nil, localStore{g.simulator, g.number}))
 	g.leader = nil
 	g.delayProbe()
 }
@@ -201,13 +201,13 @@ func (g *simulatedGateway) receiveUpdate(from *simulatedLeader, update freshness
 	}
 }
 
-// witness is the store in a gateway's process. It leads every gatewayCount-th term.
-type witness struct {
+// localStore is the store in a gateway's process. It leads every gatewayCount-th term.
+type localStore struct {
 	*simulator
 	gatewayNumber int
 }
 
-func (w witness) ReadReleasedFloor(term uint64) uint64 {
+func (w localStore) ReadReleasedFloor(term uint64) uint64 {
 	if int(term)%gatewayCount != w.gatewayNumber {
 		return 0
 	}

@@ -29,7 +29,7 @@ type simulatedLeader struct {
 
 type pendingWrite struct {
 	sequence, revealedAtStart uint64
-	// isPromised lets a witness reveal the write at its commit, before the leader knows of that (rule 20).
+	// isPromised lets a local store reveal the write at its commit, before the leader knows of that (rule 20).
 	isPromised bool
 }
 
@@ -211,7 +211,7 @@ func (l *simulatedLeader) acknowledge(id freshness.HolderID, received uint64) {
 }
 
 // handleGrantRequest runs a quorum round, which succeeds only if no later leader exists when the peers
-// answer it. The answers may then be delayed past an election. A witness's term, which is the number of
+// answer it. The answers may then be delayed past an election. A local store's term, which is the number of
 // leaders when the request was created, replaces the round however late it arrives.
 func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request freshness.GrantRequest) {
 	w := l.simulator
@@ -226,7 +226,7 @@ func (l *simulatedLeader) handleGrantRequest(gateway *simulatedGateway, request 
 			gateway.deliver(l, receive)
 		}
 	}
-	if request.WitnessTerm != 0 && request.WitnessTerm <= l.term {
+	if request.LocalStoreTerm != 0 && request.LocalStoreTerm <= l.term {
 		sendGrant()
 		return
 	}

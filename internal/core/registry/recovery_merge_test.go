@@ -161,7 +161,7 @@ func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T
 		"an unknown term":                 {storeID: 3, end: buildEnd(1, 0, 9)},
 		"a replica of another epoch":      {storeID: 3, end: buildEnd(0, 1, 1)},
 		"another disk":                    {storeID: 4, end: buildEnd(1, 2, 9)},
-		"a witness has seen more":         {storeID: 3, end: buildEnd(1, 2, 9), isContradicted: true},
+		"an observer has seen more":       {storeID: 3, end: buildEnd(1, 2, 9), isContradicted: true},
 	} {
 		f := newFixture(t)
 		f.startEpoch(&logentry.RecoveryRow{Trusted: !test.isContradicted, UnconfirmedVoters: []uint64{3}, SourceEnd: buildEnd(1, 2, 9)})

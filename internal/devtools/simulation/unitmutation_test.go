@@ -39,8 +39,8 @@ var unitMutants = []struct{ name, test, file, original, replacement string }{
 		"disk_superseded.go", "if known.supersedes(storeID, incarnation) {", "if false && known.supersedes(storeID, incarnation) {",
 	},
 	{
-		"a witness is part of a larger quorum", "TestWitnessIsNoPartOfALargerQuorum",
-		"confirmation.go", "; pending.HasQuorum(withWitness) &&", ";",
+		"a gateway store is part of a larger quorum", "TestGatewayStoreIsNoPartOfALargerQuorum",
+		"confirmation.go", "; pending.HasQuorum(withGatewayStore) &&", ";",
 	},
 }
 

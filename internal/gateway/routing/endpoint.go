@@ -23,8 +23,8 @@ const (
 	// to maxForwardDelay for another frame of the shared link, unless it is a revocation.
 	busyCallCount   = 2
 	maxForwardDelay = 1500 * time.Microsecond
-	// From maxWitnessedCallCount writes at one store on, its queue takes longer than the round trip that an offer saves.
-	maxWitnessedCallCount = 64
+	// From maxCallCountForOffers writes at one store on, its queue takes longer than the round trip that an offer saves.
+	maxCallCountForOffers = 64
 )
 
 // LocalStore is the store in the gateway's process.
@@ -96,7 +96,7 @@ func (e *Endpoint) newWriteClient() *callstream.Client[*nodepb.WriteReply] {
 				if otherCount >= busyCallCount {
 					maxDelay = max(maxDelay, maxForwardDelay)
 				}
-			} else if e.options.LocalStore != nil && maxDelay == 0 && otherCount < maxWitnessedCallCount {
+			} else if e.options.LocalStore != nil && maxDelay == 0 && otherCount < maxCallCountForOffers {
 				call.WitnessId = e.options.LocalStore.ID()
 			}
 			return transport.TrySend(stream.Context(), &nodepb.WriteCalls{Calls: []*nodepb.WriteCall{call}}, maxDelay)

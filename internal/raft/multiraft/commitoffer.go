@@ -10,34 +10,34 @@ import (
 )
 
 // An entry is committed once a quorum has acknowledged it in its own term, whether or not its leader knows that. So a leader can
-// offer its acknowledgement to a witness, a follower with which it is a quorum. The witness adds its own, and learns of the commit
+// offer its acknowledgement to a gateway store (a gateway's local store), if the two are a quorum. That store adds its own, and learns of the commit
 // a round trip sooner. See journal/commit-offers.md.
 
 // maxAcknowledgementWaiters bounds the waiters of a replica whose log does not advance.
 const maxAcknowledgementWaiters = 256
 
-// OfferCommit calls send once the leader's own entry at index is durable, if it is a quorum with witnessID. It may never
+// OfferCommit calls send once the leader's own entry at index is durable, if it is a quorum with gatewayStoreID. It may never
 // call it. send runs under the replica's lock. The caller then calls Host.Flush.
-func (r *Replica) OfferCommit(term, index, witnessID uint64, send func(*nodepb.CommitOffer)) {
+func (r *Replica) OfferCommit(term, index, gatewayStoreID uint64, send func(*nodepb.CommitOffer)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isSettled := r.applied.Index >= r.changeIndex && !r.configuration.IsJoint()
 	if r.node == nil || !r.leadership.IsLeader || r.leadership.Term != term || !isSettled ||
-		!r.configuration.HasQuorum(func(voter uint64) bool { return r.isSelf(voter) || voter == witnessID }) {
+		!r.configuration.HasQuorum(func(voter uint64) bool { return r.isSelf(voter) || voter == gatewayStoreID }) {
 		return
 	}
 	incarnations := r.host.incarnations
 	r.host.output.requireLogWrite()
 	r.writer.acknowledgements.addWaiter(raftlog.Position{Index: index, Term: term}, func() {
-		// An incarnation of the witness that is verified after this reading finds the entry in this log.
+		// An incarnation of the gateway store that is verified after this reading finds the entry in this log.
 		send(&nodepb.CommitOffer{
 			Group: r.group, Term: term, Index: index, LeaderId: r.host.options.StoreID,
-			LeaderIncarnation: incarnations.getOwn(), WitnessIncarnation: incarnations.getHighest(witnessID),
+			LeaderIncarnation: incarnations.getOwn(), WitnessIncarnation: incarnations.getHighest(gatewayStoreID),
 		})
 	})
 }
 
-// AcceptCommitOffer takes an offer that names this store as its witness, and calls onCommit once the entry is durable here
+// AcceptCommitOffer takes an offer that names this store as its gateway store, and calls onCommit once the entry is durable here
 // too. It may never call it. onCommit runs under the replica's lock.
 func (h *Host) AcceptCommitOffer(offer *nodepb.CommitOffer, onCommit func()) {
 	r := h.Replica(offer.GetGroup())

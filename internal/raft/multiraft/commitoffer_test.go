@@ -36,11 +36,11 @@ func TestWaiterIsNotifiedOnlyByAnAcknowledgementInItsTerm(t *testing.T) {
 }
 
 // offerEntry proposes an entry, and returns a channel for its offer.
-func offerEntry(t *testing.T, leader *testStore, term, witnessID uint64) <-chan *nodepb.CommitOffer {
+func offerEntry(t *testing.T, leader *testStore, term, gatewayStoreID uint64) <-chan *nodepb.CommitOffer {
 	replica, offers := leader.getReplica(), make(chan *nodepb.CommitOffer, 1)
 	index, err := replica.QueueProposal(term, []byte("offered"))
 	require.NoError(t, err)
-	replica.OfferCommit(term, index, witnessID, func(offer *nodepb.CommitOffer) {
+	replica.OfferCommit(term, index, gatewayStoreID, func(offer *nodepb.CommitOffer) {
 		assert.GreaterOrEqual(t, replica.log.LastPosition().Index, index, "the leader's entry must be durable")
 		offers <- offer
 	})
@@ -48,30 +48,30 @@ func offerEntry(t *testing.T, leader *testStore, term, witnessID uint64) <-chan 
 	return offers
 }
 
-func TestWitnessAcceptsAnOfferOnceItHasTheEntry(t *testing.T) {
+func TestGatewayStoreAcceptsAnOfferOnceItHasTheEntry(t *testing.T) {
 	c := startGroup(t, 3, nil)
 	leader, term := c.pinLeader()
-	witness := c.stores[leader.id%3+1]
-	witness.isIsolated.Store(true)
-	offers := offerEntry(t, leader, term, witness.id)
+	gatewayStore := c.stores[leader.id%3+1]
+	gatewayStore.isIsolated.Store(true)
+	offers := offerEntry(t, leader, term, gatewayStore.id)
 	waitUntil(t, "the leader offers the entry", func() bool { return len(offers) > 0 })
 	offer := <-offers
 
 	var isCommitted atomic.Bool
-	witness.host.AcceptCommitOffer(offer, func() { isCommitted.Store(true) })
+	gatewayStore.host.AcceptCommitOffer(offer, func() { isCommitted.Store(true) })
 	require.False(t, isCommitted.Load())
-	witness.isIsolated.Store(false)
-	waitUntil(t, "the witness accepts the offer", isCommitted.Load)
+	gatewayStore.isIsolated.Store(false)
+	waitUntil(t, "the gateway store accepts the offer", isCommitted.Load)
 
-	supersededWitness, supersededLeader := proto.CloneOf(offer), proto.CloneOf(offer)
-	supersededWitness.WitnessIncarnation++
+	supersededGatewayStore, supersededLeader := proto.CloneOf(offer), proto.CloneOf(offer)
+	supersededGatewayStore.WitnessIncarnation++
 	supersededLeader.LeaderIncarnation--
-	for _, refused := range []*nodepb.CommitOffer{supersededWitness, supersededLeader} {
-		witness.host.AcceptCommitOffer(refused, func() { t.Errorf("offer=%v was accepted", refused) })
+	for _, refused := range []*nodepb.CommitOffer{supersededGatewayStore, supersededLeader} {
+		gatewayStore.host.AcceptCommitOffer(refused, func() { t.Errorf("offer=%v was accepted", refused) })
 	}
 }
 
-func TestLeaderOffersNothingToAWitnessWithWhichItIsNoQuorum(t *testing.T) {
+func TestLeaderOffersNothingToAGatewayStoreWithWhichItIsNoQuorum(t *testing.T) {
 	c := newTestCluster(t, 5, nil)
 	c.bootstrap(testGroup, 1, 2, 3, 4, 5)
 	leader, term := c.pinLeader()

@@ -22,14 +22,14 @@ const (
 type Claim struct {
 	Group uint32
 	Term  uint64
-	// WitnessID, if not zero, is a store whose ReadConfirmableTerm returned between 1 and Term. If it forms
+	// GatewayStoreID, if not zero, is a store whose ReadConfirmableTerm returned between 1 and Term. If it forms
 	// a quorum with this store, the claim is decided at once. The outcome then holds for the earlier of that
 	// reading and the ConfirmLeadership call. It does not count toward a larger quorum, because the claim lacks what it knew
 	// of the other members' incarnations.
-	WitnessID uint64
-	// WitnessIncarnation is the witness's incarnation, and LeaderIncarnation the highest one of this store that the
-	// witness knew after that reading. The witness does not count if either process has been superseded.
-	WitnessIncarnation, LeaderIncarnation uint64
+	GatewayStoreID uint64
+	// GatewayStoreIncarnation is the gateway store's incarnation, and LeaderIncarnation the highest one of this store that the
+	// gateway store knew after that reading. The gateway store does not count if either process has been superseded.
+	GatewayStoreIncarnation, LeaderIncarnation uint64
 }
 
 // Confirmation is the outcome of one Claim.
@@ -150,9 +150,9 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 		pending := pendingClaim{Confirmation: Confirmation{Claim: claim, Index: i}, view: c.findLeaderView(claim)}
 		if pending.view != nil {
 			pending.confirmers = pending.getVoterBit(h.options.StoreID)
-			if withWitness := pending.confirmers | pending.getVoterBit(claim.WitnessID); pending.HasQuorum(withWitness) &&
-				!h.incarnations.isSuperseded(claim.WitnessID, claim.WitnessIncarnation) && claim.LeaderIncarnation <= h.incarnations.getOwn() {
-				pending.confirmers = withWitness
+			if withGatewayStore := pending.confirmers | pending.getVoterBit(claim.GatewayStoreID); pending.HasQuorum(withGatewayStore) &&
+				!h.incarnations.isSuperseded(claim.GatewayStoreID, claim.GatewayStoreIncarnation) && claim.LeaderIncarnation <= h.incarnations.getOwn() {
+				pending.confirmers = withGatewayStore
 			}
 		}
 		if c.decideClaim(&pending, false) {

@@ -65,7 +65,7 @@ func TestDeposedLeaderIsNotConfirmed(t *testing.T) {
 	}
 }
 
-func TestWitnessReplacesTheRoundOnlyIfItCompletesAQuorum(t *testing.T) {
+func TestGatewayStoreReplacesTheRoundOnlyIfItCompletesAQuorum(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 4, nil)
 	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
@@ -77,7 +77,7 @@ func TestWitnessReplacesTheRoundOnlyIfItCompletesAQuorum(t *testing.T) {
 	require.Zero(t, c.stores[2].host.ReadConfirmableTerm(testGroup+1))
 
 	outcomes := make(chan Confirmation, 5)
-	claims := []Claim{{WitnessID: 2}, {WitnessID: 1}, {WitnessID: 4}, {WitnessID: 99}, {}}
+	claims := []Claim{{GatewayStoreID: 2}, {GatewayStoreID: 1}, {GatewayStoreID: 4}, {GatewayStoreID: 99}, {}}
 	for i := range claims {
 		claims[i].Group, claims[i].Term = testGroup, term
 	}
@@ -89,7 +89,7 @@ func TestWitnessReplacesTheRoundOnlyIfItCompletesAQuorum(t *testing.T) {
 	require.Len(t, outcomes, 1)
 	require.Equal(t, Confirmation{Claim: claims[0], Confirmed: true}, <-outcomes)
 
-	// Once a later leader exists, no other voter can be a witness of the old term.
+	// Once a later leader exists, no other voter can be a gateway store of the old term.
 	c.commit(testGroup, "newer")
 	require.Greater(t, min(c.stores[2].host.ReadConfirmableTerm(testGroup), c.stores[3].host.ReadConfirmableTerm(testGroup)), term)
 }

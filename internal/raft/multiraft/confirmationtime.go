@@ -15,7 +15,7 @@ import (
 // publishes a new term before it reads the time, so a confirmation that precedes a vote is covered by it.
 
 // ReadConfirmationAge returns a duration for which no leader of an earlier term has been confirmed, either by a
-// ConfirmLeadership call that started within it or by ConfirmTerm on its witness. It holds once this replica leads.
+// ConfirmLeadership call that started within it or by ConfirmTerm on its gateway store. It holds once this replica leads.
 func (r *Replica) ReadConfirmationAge() time.Duration { return r.confirmations.readAge() }
 
 // confirmationClock is safe for concurrent use.

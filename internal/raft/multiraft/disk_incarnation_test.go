@@ -103,20 +103,20 @@ func TestRestartedDuplicateDoesNotSupersedeTheProcessAtTheAddress(t *testing.T) 
 	c.waitForConvergence(testGroup, 1, 2, 3)
 }
 
-func TestWitnessDoesNotCountWithASupersededProcess(t *testing.T) {
+func TestGatewayStoreDoesNotCountWithASupersededProcess(t *testing.T) {
 	t.Parallel()
 	c := startGroup(t, 3, nil)
 	leader, term := c.pinLeader()
 	leader.isIsolated.Store(true)
-	witness := c.stores[leader.id%3+1]
+	gatewayStore := c.stores[leader.id%3+1]
 	current := Claim{
-		Group: testGroup, Term: term, WitnessID: witness.id,
-		WitnessIncarnation: witness.host.incarnations.getOwn(), LeaderIncarnation: leader.host.incarnations.getOwn(),
+		Group: testGroup, Term: term, GatewayStoreID: gatewayStore.id,
+		GatewayStoreIncarnation: gatewayStore.host.incarnations.getOwn(), LeaderIncarnation: leader.host.incarnations.getOwn(),
 	}
-	supersededWitness, supersededLeader := current, current
-	supersededWitness.WitnessIncarnation--
+	supersededGatewayStore, supersededLeader := current, current
+	supersededGatewayStore.GatewayStoreIncarnation--
 	supersededLeader.LeaderIncarnation++
-	claims := []Claim{current, supersededWitness, supersededLeader}
+	claims := []Claim{current, supersededGatewayStore, supersededLeader}
 	outcomes := make(chan Confirmation, len(claims))
 	require.NoError(t, leader.host.ConfirmLeadership(claims, func(confirmations []Confirmation) {
 		for _, confirmation := range confirmations {

@@ -85,10 +85,10 @@ func TestSupersededVoteElectsNobody(t *testing.T) {
 }
 
 // confirmWithResponses returns the outcome of a claim whose round receives what respond injects.
-func (l isolatedLeader) confirmWithResponses(t *testing.T, witnessID uint64, respond func(confirm func(peerID, incarnation uint64))) bool {
+func (l isolatedLeader) confirmWithResponses(t *testing.T, gatewayStoreID uint64, respond func(confirm func(peerID, incarnation uint64))) bool {
 	outcomes, confirmer := make(chan bool, 1), l.host.confirmer
 	response := &nodepb.ConfirmationResponse{Round: confirmer.nextNumber, Confirmed: []bool{true}}
-	require.NoError(t, l.host.ConfirmLeadership([]Claim{{Group: testGroup, Term: l.term, WitnessID: witnessID}}, func(confirmations []Confirmation) {
+	require.NoError(t, l.host.ConfirmLeadership([]Claim{{Group: testGroup, Term: l.term, GatewayStoreID: gatewayStoreID}}, func(confirmations []Confirmation) {
 		outcomes <- confirmations[0].Confirmed
 	}))
 	respond(func(peerID, incarnation uint64) { confirmer.receiveResponse(peerID, incarnation, response) })
@@ -102,8 +102,8 @@ func TestSupersededConfirmationConfirmsNothing(t *testing.T) {
 	})
 }
 
-// The witness may be the only member of the quorum that knows of another member's new incarnation.
-func TestWitnessIsNoPartOfALargerQuorum(t *testing.T) {
+// The gateway store may be the only member of the quorum that knows of another member's new incarnation.
+func TestGatewayStoreIsNoPartOfALargerQuorum(t *testing.T) {
 	t.Parallel()
 	leader := startIsolatedLeader(t)
 	require.False(t, leader.confirmWithResponses(t, leader.peerIDs[0], func(confirm func(peerID, incarnation uint64)) {

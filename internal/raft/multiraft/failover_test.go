@@ -81,14 +81,14 @@ func TestNewLeaderLearnsTheLastConfirmation(t *testing.T) {
 		confirm  func(c *testCluster, term uint64)
 		absentID uint64
 	}{
-		"a voter was the witness": {func(c *testCluster, _ uint64) { c.stores[3].host.ConfirmTerm(testGroup) }, 1},
+		"a voter was the gateway store": {func(c *testCluster, _ uint64) { c.stores[3].host.ConfirmTerm(testGroup) }, 1},
 		"a voter answered a round": {func(c *testCluster, term uint64) {
 			c.stores[2].isIsolated.Store(true)
 			defer c.stores[2].isIsolated.Store(false)
 			confirmLeadership(c, Claim{Group: testGroup, Term: term})
 		}, 1},
 		"the old leader votes": {func(c *testCluster, term uint64) {
-			confirmLeadership(c, Claim{Group: testGroup, Term: term, WitnessID: 3})
+			confirmLeadership(c, Claim{Group: testGroup, Term: term, GatewayStoreID: 3})
 		}, 3},
 		"a voter has restarted": {func(c *testCluster, _ uint64) {
 			c.stores[3].stop()

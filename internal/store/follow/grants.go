@@ -59,8 +59,8 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
 			claim := subscriber.publisher.term.Claim
 			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
-				claim.WitnessID = message.GetWitnessStoreId()
-				claim.WitnessIncarnation, claim.LeaderIncarnation = message.GetWitnessIncarnation(), message.GetLeaderIncarnation()
+				claim.GatewayStoreID = message.GetWitnessStoreId()
+				claim.GatewayStoreIncarnation, claim.LeaderIncarnation = message.GetWitnessIncarnation(), message.GetLeaderIncarnation()
 			}
 			pending = append(pending, pendingGrant{subscriber, request, arrival, claim})
 		}

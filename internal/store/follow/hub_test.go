@@ -142,17 +142,17 @@ func TestSubscriptionAheadOfCommitsSkipsWhatItHas(t *testing.T) {
 	}
 }
 
-func TestWitnessCountsOnlyWithoutALaterTerm(t *testing.T) {
-	hub, witnessIDs := newHub(), make(chan uint64, 1)
+func TestGatewayStoreCountsOnlyWithoutALaterTerm(t *testing.T) {
+	hub, gatewayStoreIDs := newHub(), make(chan uint64, 1)
 	hub.options.ConfirmLeadership = func(claims []multiraft.Claim, _ func([]multiraft.Confirmation)) error {
-		witnessIDs <- claims[0].WitnessID
+		gatewayStoreIDs <- claims[0].GatewayStoreID
 		return nil
 	}
 	startPublisher(t, hub, Term{Claim: multiraft.Claim{Term: 5}})
 	call := subscribe(t, hub, &nodepb.Subscription{})
-	for witnessTerm, expected := range map[uint64]uint64{0: 0, 4: 9, 5: 9, 6: 0} {
-		call.requests <- &nodepb.FollowRequest{WitnessStoreId: 9, GrantRequests: []*nodepb.GrantRequest{{WitnessTerm: witnessTerm}}}
-		require.Equal(t, expected, <-witnessIDs, "witness_term=%d", witnessTerm)
+	for gatewayStoreTerm, expected := range map[uint64]uint64{0: 0, 4: 9, 5: 9, 6: 0} {
+		call.requests <- &nodepb.FollowRequest{WitnessStoreId: 9, GrantRequests: []*nodepb.GrantRequest{{WitnessTerm: gatewayStoreTerm}}}
+		require.Equal(t, expected, <-gatewayStoreIDs, "witness_term=%d", gatewayStoreTerm)
 	}
 }
 

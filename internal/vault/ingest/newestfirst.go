@@ -58,7 +58,7 @@ func (f *follower) skipToStores(ctx context.Context) (endsAttempt bool) {
 		return false
 	}
 	names, err := f.pullStoreImage(ctx, f.shard.AddHeadImage)
-	if errors.Is(err, errNoWitness) && f.options.Clock.Monotonic() < f.startTime+discoveryTimeout {
+	if errors.Is(err, errNoSecondStore) && f.options.Clock.Monotonic() < f.startTime+discoveryTimeout {
 		f.nextSkipTime = 0
 		return true
 	} else if err != nil {

@@ -21,14 +21,14 @@ import (
 )
 
 const (
-	// witnessTimeout and maxWitnessWrites bound the entries that lead from one store's image to the other's.
-	witnessTimeout   = 10 * time.Second
-	maxWitnessWrites = 1 << 18
+	// referenceTimeout and maxReferenceWrites bound the entries that lead from one store's image to the other's.
+	referenceTimeout   = 10 * time.Second
+	maxReferenceWrites = 1 << 18
 )
 
 var (
-	errNoWitness    = errors.New("an image needs two reachable stores with a replica, in different zones")
-	errImagesDiffer = status.Error(codes.DataLoss, "the stores have different rows at one position; one of them is damaged or compromised")
+	errNoSecondStore = errors.New("an image needs two reachable stores with a replica, in different zones")
+	errImagesDiffer  = status.Error(codes.DataLoss, "the stores have different rows at one position; one of them is damaged or compromised")
 )
 
 // pullStoreImage passes store an image on which stores of two zones agree, because no hash chain covers its rows. It returns the
@@ -52,7 +52,7 @@ func (f *follower) pullStoreImage(ctx context.Context, store imageStoreFunc) (na
 			}
 		}
 	}
-	return names, cmp.Or(err, errNoWitness)
+	return names, cmp.Or(err, errNoSecondStore)
 }
 
 // storeImage is an open stream of one store's rows.
@@ -68,16 +68,16 @@ func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, st
 	if retryTime, found := f.differingStores.Load(pair); found && now < retryTime.(time.Duration) {
 		return errImagesDiffer
 	}
-	err := f.openStoreImage(ctx, first, func(witness storeImage) error {
+	err := f.openStoreImage(ctx, first, func(reference storeImage) error {
 		return f.openStoreImage(ctx, second, func(image storeImage) error {
-			if image.position.GetSequence() <= witness.position.GetSequence() {
-				image, witness = witness, image
+			if image.position.GetSequence() <= reference.position.GetSequence() {
+				image, reference = reference, image
 			}
-			writes, err := f.readWitnessWrites(ctx, witness, image.position)
+			writes, err := f.readReferenceWrites(ctx, reference, image.position)
 			if err != nil {
-				return status.Errorf(codes.Unavailable, "store=%s does not confirm sequence=%d: %v", witness.store.Name, image.position.GetSequence(), err)
+				return status.Errorf(codes.Unavailable, "store=%s does not confirm sequence=%d: %v", reference.store.Name, image.position.GetSequence(), err)
 			}
-			return store(ctx, history.ImageContent{Position: image.position, Rows: confirmRows(image.rows, witness.rows, writes), Checked: true})
+			return store(ctx, history.ImageContent{Position: image.position, Rows: confirmRows(image.rows, reference.rows, writes), Checked: true})
 		})
 	})
 	if errors.Is(err, errImagesDiffer) {
@@ -98,12 +98,12 @@ func (f *follower) openStoreImage(ctx context.Context, store *Store, use func(st
 // rowWrites has the SHA-256 of each written row's last value by key, or nil if the row was deleted.
 type rowWrites map[string]*[sha256.Size]byte
 
-// readWitnessWrites returns the writes of the witness's own entries from its image to end.
-func (f *follower) readWitnessWrites(ctx context.Context, witness storeImage, end *logentry.Position) (rowWrites, error) {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+// readReferenceWrites returns the writes of the reference's own entries from its image to end.
+func (f *follower) readReferenceWrites(ctx context.Context, reference storeImage, end *logentry.Position) (rowWrites, error) {
+	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
 	defer cancel()
-	writes, position := rowWrites{}, witness.position
-	err := visitEntries(ctx, entrySource{client: witness.store.feed}, f.shard.GetNumber(), position.GetSequence()+1, end.GetSequence(), func(encoded []byte) error {
+	writes, position := rowWrites{}, reference.position
+	err := visitEntries(ctx, entrySource{client: reference.store.feed}, f.shard.GetNumber(), position.GetSequence()+1, end.GetSequence(), func(encoded []byte) error {
 		entry, err := logentry.Decode(encoded)
 		if err == nil {
 			position, err = position.Advance(entry, encoded)
@@ -127,8 +127,8 @@ func (w rowWrites) addEntry(entry *logentry.Entry) error {
 		default:
 		}
 	}
-	if len(w) > maxWitnessWrites {
-		return fmt.Errorf("it is row_count=%d behind, expected at most %d", len(w), maxWitnessWrites)
+	if len(w) > maxReferenceWrites {
+		return fmt.Errorf("it is row_count=%d behind, expected at most %d", len(w), maxReferenceWrites)
 	}
 	return nil
 }

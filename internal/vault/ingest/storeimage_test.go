@@ -27,7 +27,7 @@ func parseAccountRows(text string) history.RowBatches {
 	}
 }
 
-func TestImageMustEqualTheWitnessAfterItsWrites(t *testing.T) {
+func TestImageMustEqualTheReferenceAfterItsWrites(t *testing.T) {
 	compareImage := func(text string) (err error) {
 		writes := rowWrites{}
 		for name, hash := range map[string]*[sha256.Size]byte{"b": new(sha256.Sum256([]byte("2"))), "c": nil, "d": new(sha256.Sum256([]byte("2")))} {
@@ -54,5 +54,5 @@ func TestStoresOfOneZoneDoNotConfirmAnImage(t *testing.T) {
 	}}
 	f := &follower{options: &Options{Stores: stores}, shard: historytest.OpenArchive(t, historytest.NewOptions(t), 1).ListShards()[0]}
 	_, err := f.pullStoreImage(t.Context(), nil)
-	require.ErrorIs(t, err, errNoWitness)
+	require.ErrorIs(t, err, errNoSecondStore)
 }
