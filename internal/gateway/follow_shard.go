@@ -34,16 +34,16 @@ type shard struct {
 	// waitingSlots has the queries of submit.
 	waitingSlots   *budget.Slots
 	digestSearcher digestSearcher
-	// witness is nil if the process has no store.
-	witness freshness.Witness
+	// localStore is nil if the process has no store.
+	localStore freshness.LocalStore
 
 	// callerMutex is taken before mutex. See updateHolderForCaller.
 	callerMutex sync.Mutex
 
 	mutex spin.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
-	epoch     uint64
-	witnessed witnessedHistory
+	epoch    uint64
+	observed observedHistory
 	// index and holder are nil while no snapshot is loaded.
 	index  *index.Index
 	holder *holder
@@ -124,7 +124,7 @@ func (s *shard) observeEpoch(epoch uint64) {
 	if s.epoch = epoch; s.holder != nil {
 		s.reloadLocked(false)
 	}
-	s.witnessed = witnessedHistory{}
+	s.observed = observedHistory{}
 	if current := s.leader.Load(); current != nil && current.term < epoch {
 		current.abandonCalls()
 		s.leader.Store(nil)
@@ -297,10 +297,10 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position fre
 		return fmt.Errorf("snapshot has epoch=%d, expected %d", loaded.GetEpoch(), s.epoch)
 	}
 	s.index = loaded
-	s.holder = freshness.NewHolder[*index.Change](id, loaded, position, s.witness)
+	s.holder = freshness.NewHolder[*index.Change](id, loaded, position, s.localStore)
 	s.receivedHash = s.holder.Base().Hash
 	s.snapshotSequence = position.Sequence
-	s.witnessed.latestCommitTime = commitTime
+	s.observed.latestCommitTime = commitTime
 	s.hasDiverged.Store(false)
 	s.isSnapshotTooOld.Store(false)
 	if leader := s.leader.Load(); leader != nil {
@@ -323,7 +323,7 @@ func (s *shard) unloadLocked() {
 		return
 	}
 	s.holder.Close()
-	s.witnessed.sequence = s.holder.Base().Sequence
+	s.observed.sequence = s.holder.Base().Sequence
 	if leader := s.leader.Load(); leader != nil {
 		leader.session.returnLease(&nodepb.LeaseReturn{Shard: s.number, HolderId: uint64(s.holder.ID())})
 	}

@@ -14,7 +14,7 @@ type LocalStore interface {
 	ReadConfirmableTerm(shard uint32) uint64
 	// ConfirmTerm is ReadConfirmableTerm that the next leader counts as a confirmation of its predecessor.
 	ConfirmTerm(shard uint32) uint64
-	// ReadReleasedFloor is the method of freshness.Witness.
+	// ReadReleasedFloor is the method of freshness.LocalStore.
 	ReadReleasedFloor(shard uint32, term uint64) uint64
 	// NewProbeResponder returns the handler of one ShardService.ProbeLogs call, which does not wait.
 	NewProbeResponder() func(*nodepb.LogProbeRequest) *nodepb.LogProbeResponse
@@ -22,7 +22,7 @@ type LocalStore interface {
 	HasPendingAcknowledgement(storeID uint64) bool
 }
 
-// shardLocalStore implements freshness.Witness.
+// shardLocalStore implements freshness.LocalStore.
 type shardLocalStore struct {
 	store LocalStore
 	shard uint32

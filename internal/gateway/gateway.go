@@ -150,7 +150,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	for number := range shards {
 		shards[number] = newShard(uint32(number), &g.prober)
 		if local := g.options.LocalStore; local != nil {
-			shards[number].witness = shardLocalStore{local, uint32(number)}
+			shards[number].localStore = shardLocalStore{local, uint32(number)}
 		}
 	}
 	g.shards.Store(&shards)

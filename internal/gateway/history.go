@@ -5,9 +5,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// witnessedHistory is what a gateway knows to be committed in a shard's current epoch. It outlasts the index, so that no
+// observedHistory is what a gateway knows to be committed in a shard's current epoch. It outlasts the index, so that no
 // reload returns to an earlier state. The shard's mutex guards it.
-type witnessedHistory struct {
+type observedHistory struct {
 	// sequence is that of the last index that was unloaded.
 	sequence uint64
 	// latestCommitTime is the latest of all received entries, and so an upper bound of the one at sequence.
@@ -17,18 +17,18 @@ type witnessedHistory struct {
 }
 
 // getObservedHistory also returns the epoch that it belongs to.
-func (s *shard) getObservedHistory() (witnessedHistory, uint64) {
+func (s *shard) getObservedHistory() (observedHistory, uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.witnessed, s.epoch
+	return s.observed, s.epoch
 }
 
-func (w witnessedHistory) getPosition() *logentry.Position {
+func (w observedHistory) getPosition() *logentry.Position {
 	return &logentry.Position{Sequence: w.sequence, CommitTime: w.latestCommitTime}
 }
 
 // isExcludedBy takes the first chunk of a snapshot. Only a snapshot of the same epoch is evidence.
-func (w witnessedHistory) isExcludedBy(first *nodepb.SnapshotChunk) bool {
+func (w observedHistory) isExcludedBy(first *nodepb.SnapshotChunk) bool {
 	return first.GetPosition().Excludes(w.getPosition()) || first.GetDiscontinuities().Excludes(w.getPosition())
 }
 

@@ -31,12 +31,12 @@ func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, mess
 	}
 	if err != nil || message.GetSnapshotRequired() {
 		s.isSnapshotTooOld.Store(s.holder.Base().Sequence == s.snapshotSequence)
-		s.witnessed.isContradicted = message.GetDiverged()
+		s.observed.isContradicted = message.GetDiverged()
 		s.reloadLocked(message.GetDiverged())
 		return err
 	}
 	s.observeTime(messageTime)
-	s.witnessed.latestCommitTime = max(s.witnessed.latestCommitTime, message.GetCommitTime())
+	s.observed.latestCommitTime = max(s.observed.latestCommitTime, message.GetCommitTime())
 	received := s.holder.Received()
 	s.holder.Receive(freshness.Update[*index.Change]{
 		After: message.GetAfterSequence(), Through: message.GetThroughSequence(), Changes: changes,

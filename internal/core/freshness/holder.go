@@ -41,7 +41,7 @@ type Instant struct {
 type Holder[Change any] struct {
 	id HolderID
 	// localStore is nil if the process has no store.
-	localStore Witness
+	localStore LocalStore
 	// base is the position of the table. It is at least released, which may be below the snapshot's sequence.
 	base                       Position
 	released, snapshotSequence uint64
@@ -72,7 +72,7 @@ type sentRequest struct {
 // NewHolder returns a holder whose table contains the state at snapshot, released or not. The
 // id must be new (rule 6): the leader may count an earlier process's acknowledgements, which this
 // table does not reflect.
-func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, localStore Witness) *Holder[Change] {
+func NewHolder[Change any](id HolderID, table Table[Change], snapshot Position, localStore LocalStore) *Holder[Change] {
 	return &Holder[Change]{
 		id:               id,
 		localStore:       localStore,

@@ -236,7 +236,7 @@ func (*leadingLocalStore) ConfirmTerm() uint64               { return 1 }
 func (w *leadingLocalStore) ReadReleasedFloor(uint64) uint64 { return w.floor }
 
 // newHolderWithPendingChange returns a holder in term 1, for which sequence 1 is released and sequence 2 changes row 0.
-func newHolderWithPendingChange(local freshness.Witness) *freshness.Holder[change] {
+func newHolderWithPendingChange(local freshness.LocalStore) *freshness.Holder[change] {
 	holder := freshness.NewHolder[change](1, new(table), freshness.Position{}, local)
 	holder.Subscribe(1)
 	holder.Receive(freshness.Update[change]{

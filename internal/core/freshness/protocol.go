@@ -35,8 +35,8 @@ type GrantRequest struct {
 	LocalStoreTerm uint64
 }
 
-// Witness is the shard's replica on the local store, in the holder's process.
-type Witness interface {
+// LocalStore is the shard's replica in the holder's process.
+type LocalStore interface {
 	// ReadTerm returns the replica's Raft term, or zero if it cannot vouch for one.
 	ReadTerm() uint64
 	// ConfirmTerm is ReadTerm that also counts as a confirmation of the leader, for rule 16.

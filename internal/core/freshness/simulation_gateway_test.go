@@ -54,7 +54,7 @@ func (g *simulatedGateway) start() {
 	g.table, _ = g.simulator.history.buildState(sequence)
 	g.incarnation++
 	g.holder = freshness.NewHolder[change](freshness.HolderID(g.number+1)<<32|freshness.HolderID(g.incarnation), g.table,
-		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.Witness](g.simulator, nil, localStore{g.simulator, g.number}))
+		freshness.Position{Sequence: sequence, Hash: g.simulator.history.entries[sequence].hash}, pickOne[freshness.LocalStore](g.simulator, nil, localStore{g.simulator, g.number}))
 	g.leader = nil
 	g.delayProbe()
 }

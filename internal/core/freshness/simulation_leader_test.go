@@ -35,7 +35,7 @@ type pendingWrite struct {
 
 func (w *simulator) currentLeader() *simulatedLeader { return w.leaders[len(w.leaders)-1] }
 
-// ReadTerm and ConfirmTerm are those of every gateway's freshness.Witness.
+// ReadTerm and ConfirmTerm are those of every gateway's freshness.LocalStore.
 func (w *simulator) ReadTerm() uint64 { return w.currentLeader().term }
 
 func (w *simulator) ConfirmTerm() uint64 {
