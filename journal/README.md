@@ -5,13 +5,13 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 
 | Area | Entries |
 |---|---|
-| Checks | [Freshness](freshness.md), [the gateway's index](validity-index.md), [the client's check path](client-check-path.md), [protocol adapters](protocol-adapters.md), [10,000 connections](many-connections.md), [latency at the standard load](check-latency.md), [garbage collection](garbage-collection.md), [the quorum barrier](quorum-barrier.md), [failover](failover.md), [send times](send-time.md), [the time for expiry](majority-time.md), [required scopes](required-scopes.md), [the index on varied data](compact-index.md), [serving the fleet load](fleet-serving.md), [the agent](agent.md), [the probe stream](probe-stream.md), [a floor without a quorum round](released-floor.md), [the peak rate](peak-checks.md), [a cold start waits for the vault](cold-start-hold.md), [a request ID belongs to a shard](request-ids-per-shard.md), [checks of a shard that is down](shard-outage.md), [a model-run test of cold starts, forks and six voters](testing-cold-starts-and-voters.md), [one barrier per gateway](single-barrier.md), [one event loop for checks and probes](event-loops.md), [HTTP checks on the poller](http-on-the-poller.md), [each token's last use](last-use.md), [evicting expired tokens](expiry-horizon.md), [checkpoints and paced loads](gateway-start.md), [refusing checks by the age of their queue](queue-age-shedding.md) |
+| Checks | [Freshness](freshness.md), [the gateway's index](validity-index.md), [the client's check path](client-check-path.md), [protocol adapters](protocol-adapters.md), [10,000 connections](many-connections.md), [latency at the standard load](check-latency.md), [garbage collection](garbage-collection.md), [the quorum barrier](quorum-barrier.md), [failover](failover.md), [send times](send-time.md), [the time for expiry](majority-time.md), [required scopes](required-scopes.md), [the index on varied data](compact-index.md), [serving the fleet load](fleet-serving.md), [the agent](agent.md), [the probe stream](probe-stream.md), [a floor without a quorum round](released-floor.md), [the peak rate](peak-checks.md), [a cold start waits for the vault](cold-start-hold.md), [a request ID belongs to a shard](request-ids-per-shard.md), [checks of a shard that is down](shard-outage.md), [a model-run test of cold starts, forks and six voters](testing-cold-starts-and-voters.md), [one barrier per gateway](single-barrier.md), [one event loop for checks and probes](event-loops.md), [HTTP checks on the poller](http-on-the-poller.md), [each token's last use](last-use.md), [evicting expired tokens](expiry-horizon.md), [checkpoints and paced loads](gateway-start.md), [refusing checks by the age of their queue](queue-age-shedding.md), [capacity under the fleet load](fleet-capacity.md) |
 | Writes | [Request evaluation](request-evaluation.md), [the store's write path](store-write-path.md), [the cost of a write](write-path-cost.md), [the state database](state-database.md), [overload](overload.md), [delayed writes](delayed-writes.md), [quotas](quotas.md), [input that was ignored](ignored-input.md), [importing tokens](token-import.md), [a write's wake-ups](write-wake-ups.md), [conditions and scopes with presence](fields-with-presence.md), [a prefixed writer needs a grant to add a scope](granting-scopes.md), [which gateway's memory limits the registry](median-index-limit.md), [prefix revocations as a sequence of attempts](prefix-revocation-attempts.md), [the token endpoint refuses from the index, and the leader decides](token-endpoint.md), [client secrets and federation rules are token rows](token-parents.md), [authenticating a write from a recent proof](provisional-authorization.md), [a forwarded revocation in one round trip](commit-offers.md), [the waits of a revocation](revocation-latency.md), [what remains of a write's cost](write-cost-floor.md), [the sweep's rate](sweep-rate.md) |
 | Replication | [The Raft log](raft-log.md), [the Raft host](raft-host.md), [the cost of replication](replication-cost.md), [confirming leadership for a barrier](barrier-confirmation.md), [restarting from an older disk](disk-verification.md), [membership and placement](placement.md), [connections and certificates](node-transport.md), [shared links](shared-links.md), [leaders that cannot serve](blocked-leaders.md), [trusting a disk](trusting-disks.md), [the spare follower](spare-follower.md), [packet loss](packet-loss.md), [fan-out](fan-out.md), [dialing names with stale records or silent nameservers](dialing.md), [one minimum format level replaces the fallbacks for earlier releases](one-minimum-format-level.md), [verifying a disk by a majority](verification-by-majority.md), [more than one voter per zone](voters-per-zone.md), [the cost of idle groups](idle-groups.md) |
 | Vault | [Storage layout](vault-layout.md), [the cost of ingest](vault-ingest.md), [retention and gaps](vault-retention.md), [unarchived entries and exact gaps](vault-backlog.md), [forks and wrong commit times](vault-divergence.md), [a malformed filter is an error, not an empty answer](history-filters.md), [the vault reports history as unverified instead of judging old images](unverified-history.md), [no loss of an object is final](vault-lost-objects.md), [an object is identified by its signed hash](vault-object-identity.md), [a vault node answers probes while it starts](vault-start.md), [index files](vault-index-files.md), [refilling a copy newest first](vault-refill-order.md), [the cost of listing revocations](revocation-list-cost.md) |
 | Restores | [The live side](restore-fence.md), [the vault's side](restore.md), [throughput](restore-throughput.md), [pacing](background-pacing.md), [rebuild and forced recovery](disaster-recovery.md), [wrong restores in the first release](restore-correctness.md), [only a recovery ends a fork](fork-needs-a-recovery.md), [a merge only adds revocations](merge-only-adds-revocations.md), [a second restore brings back what the first has undone](reinstated-writes.md), [`trust-disk` asks about a disk's former host](trusted-disk-former-host.md), [what callers wait for during bulk work](bulk-work.md) |
 | Operations | [Operator procedures](operator-procedures.md), [how the other operations scale](operation-scaling.md), [limits of the public listeners](listener-limits.md), [memory of calls](memory-budgets.md), [proxies during a fault](connection-draining.md), [the layout of the code](code-layout.md), [the image and the Helm charts](kubernetes.md), [readiness under partial faults](readiness.md), [gateways that join and leave by themselves](gateway-membership.md), [events, revocation by issuer, and the console](investigation.md) |
-| Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md) |
+| Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [the second release](performance-second-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md) |
 | Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md) |
 | Reviews by a language model | [The live path](review-live.md), [the vault and restores](review-vault.md), [the speed work](review-speed-work.md), [the network path](review-transport.md), [probes, callbacks and fan-out](review-fleet-work.md) |
 | Reviews against the libraries' sources, by a language model | [Gateway and network](review-final-edge.md), [Raft](review-final-core.md), [store](review-final-store.md), [vault](review-final-vault.md), [commands and tools](review-final-tools.md) |

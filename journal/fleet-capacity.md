@@ -4,7 +4,7 @@
 
 The fleet load had a p99 of 80 ms or more, and on a busy host it failed checks. That was attributed to the servers' 18 cores being saturated. **They were not.** A node with a backlog of 50 ms used 4.9 to 5.1 of its 6 cores.
 
-All figures are from AMD EPYC virtual machines with 32 vCPUs and a temporary build with counters and switches. No answer was wrong. Latencies are in milliseconds.
+All figures are from AMD EPYC virtual machines with 32 vCPUs and a temporary build with counters and switches, commit be2a7462, which also has the variants that lost. No answer was wrong. Latencies are in milliseconds.
 
 ```sh
 tessaly bench check --dataset varied --tokens 200000 --accounts 20000 --warm-up 3s --duration 5s [--protocol fleet]
