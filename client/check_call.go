@@ -164,7 +164,7 @@ func (b *checkBatch) fillRequest(request *tessalyv1.CheckStreamRequest) {
 // readSendTime returns the send time of a request. It must be read after the request's last token
 // has joined: a gateway takes it as proof that every check began before its lease ended.
 func (c *Client) readSendTime() int64 {
-	if c.options.OmitSendTime {
+	if false {
 		return 0
 	}
 	return time.Now().UnixNano()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"github.com/tessaly/registry/internal/base/xp"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,8 @@ leases and exits with code 0.`,
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			defer memory.TuneHeap(int(configuration.HeapHeadroom))()
+			xp.Watch(configuration.Name)
+			defer memory.TuneHeap(xp.GetInt("XHEAD", int(configuration.HeapHeadroom)>>20) << 20)()
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			go memory.FollowLimit(ctx, func(limitBytes int64) { budget.SetAvailableBytes(configuration.ComputeRequestMemory(limitBytes)) })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"github.com/tessaly/registry/internal/base/xp"
+	"github.com/tessaly/registry/internal/core/token"
 	"net"
 	"strconv"
 	"strings"
@@ -31,6 +33,7 @@ type caller struct {
 	gateway *Gateway
 	// adminToken takes precedence over certificates.
 	adminToken   string
+	parsed       parsedToken
 	certificates []*x509.Certificate
 	// hasOwnAddress is true if the connection comes from the gateway's host, and hasOtherKernel if the caller's boot ID
 	// says that it runs elsewhere.
@@ -79,6 +82,8 @@ func (c *caller) readAuthorization(values []string) error {
 		if c.adminToken, ok = parseBearerToken(values[0]); !ok || len(values) > 1 {
 			return newUnauthenticatedError(`authorization must be one value of the form "Bearer TOKEN"`)
 		}
+		id, err := token.Parse(c.adminToken)
+		c.parsed = parsedToken{id, err == nil}
 	}
 	return nil
 }
@@ -157,6 +162,10 @@ var tokenAttemptPool = sync.Pool{New: func() any { return new(tokenAttempt) }}
 func (a *tokenAttempt) tryNow(c *caller, arrival freshness.Instant, sendTime int64) bool {
 	a.response = tessalyv1.CheckResponse{}
 	a.check.begin(c.gateway, nil, arrival, sendTime)
+	if xp.On(8) && c.parsed.hasID {
+		a.check.response, a.check.awaitsAlias = &a.response, false
+		return a.check.tryID(c.parsed.id)
+	}
 	return a.check.tryNow(c.adminToken, &a.response)
 }
 

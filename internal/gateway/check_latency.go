@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/tessaly/registry/internal/base/xp"
 	"math/rand/v2"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 // latencySampleInterval is the mean number of requests per observed one. An observation costs a system call.
 const latencySampleInterval = 16
+
+var xPace, xRound, xAnswer = xp.NewStage("pace"), xp.NewStage("rnd"), xp.NewStage("ans")
 
 // latencyHistogram samples the time from reading a check request to its first result.
 type latencyHistogram struct {
@@ -39,6 +42,9 @@ func (h *latencyHistogram) sampleRequest(arrival time.Duration, round barrier.Ro
 	now := h.readMonotonic()
 	h.total.Observe((now - arrival).Seconds())
 	if round.SendTime != 0 {
+		xPace.Observe(round.SendTime - arrival)
+		xRound.Observe(round.EndTime - round.SendTime)
+		xAnswer.Observe(now - round.EndTime)
 		h.pacing.Observe((round.SendTime - arrival).Seconds())
 		h.round.Observe((round.EndTime - round.SendTime).Seconds())
 		h.answer.Observe((now - round.EndTime).Seconds())

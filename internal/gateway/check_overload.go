@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"github.com/tessaly/registry/internal/base/xp"
 	"sync"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -24,7 +25,7 @@ func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (isAdmitted b
 	getPrincipal := func() string { return connlimit.FromContext(ctx).GetPrincipal() }
 	if age, turnCheckCount, isCall := grpcserver.CountMessage(ctx, checkCount); isCall {
 		message := overload.Message{Age: age, CheckCount: checkCount, TurnCheckCount: turnCheckCount}
-		isAdmitted = g.admission.shedder.Admit(g.options.Clock.Monotonic(), message, getPrincipal)
+		isAdmitted = xp.On(7) && g.admission.shedder.IsIdle(age) || g.admission.shedder.Admit(g.options.Clock.Monotonic(), message, getPrincipal)
 	} else {
 		isAdmitted = !g.admission.pacer.IsPacing() || g.admission.pacer.Wait(getPrincipal())
 	}

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"github.com/tessaly/registry/internal/base/xp"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -33,6 +35,8 @@ const (
 	// maxReusedCount bounds the capacity of the lists that an idle stream keeps.
 	maxReusedCount = 1024
 )
+
+var xIn = xp.NewStage("in")
 
 type checkService struct {
 	tessalyv1.UnimplementedCheckServiceServer
@@ -231,6 +235,9 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if t := request.SendTimeUnixNanos; t != 0 {
+		xIn.Observe(time.Duration(time.Now().UnixNano() - t))
 	}
 	if err := validateCheckBatch(request); err != nil {
 		return err

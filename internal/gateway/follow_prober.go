@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"github.com/tessaly/registry/internal/base/xp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// minFullRoundSpacing applies while a store needs every probe in every round.
 	minFullRoundSpacing = 500 * time.Microsecond
 )
+
+var xSpace = xp.GetMicros("XSPACE", minRoundSpacing)
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
 // overlap, so a check waits for one round trip and at most one spacing.
@@ -60,7 +63,12 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	p.replaceOutdatedProbes(sessions)
 	omitted := p.selectOmittedStreams(now)
 	var local *probeStream
-	messageCount, spacing := 0, minRoundSpacing
+	messageCount, spacing := 0, xSpace
+	if eventLoop, _ := poller.GetShared(); xp.On(12) && eventLoop.IsBusy() {
+		spacing = 800 * time.Microsecond
+	} else if xp.On(6) || xp.On(11) && eventLoop.IsBusy() {
+		spacing = 400 * time.Microsecond
+	}
 	for _, target := range sessions {
 		if target.probes.isLocal() {
 			local = target.probes

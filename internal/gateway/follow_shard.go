@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"github.com/tessaly/registry/internal/base/spin"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,7 @@ type shard struct {
 	// callerMutex is taken before mutex. See updateHolderForCaller.
 	callerMutex sync.Mutex
 
-	mutex sync.RWMutex
+	mutex spin.RWMutex
 	// epoch is the topology's. Leaders and snapshots of another epoch belong to another history.
 	epoch     uint64
 	witnessed witnessedHistory

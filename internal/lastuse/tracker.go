@@ -2,8 +2,8 @@ package lastuse
 
 import (
 	"context"
+	"github.com/tessaly/registry/internal/base/spin"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -42,7 +42,7 @@ type Tracker struct {
 }
 
 type stripe struct {
-	mutex sync.Mutex
+	mutex spin.Mutex2
 	ids   []token.ID
 	// collectedIDs belongs to Run, which swaps it with ids.
 	collectedIDs []token.ID

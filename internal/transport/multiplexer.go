@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/tessaly/registry/internal/base/spin"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,7 +36,7 @@ type Multiplexer struct {
 	inboxes     map[uint64]*inbox
 	lastInboxID uint64
 
-	mutex         sync.Mutex
+	mutex         spin.Mutex3
 	outboundLinks map[linkKey]*outboundLink
 	inboundLinks  []*inboundLink
 	// stagedLinks are those with unsent messages. timer expires at timerDeadline, which is at or before

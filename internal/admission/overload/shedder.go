@@ -77,6 +77,8 @@ func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() 
 	return true
 }
 
+func (s *Shedder) IsIdle(age time.Duration) bool { return !s.isOverloaded.Load() && age < standingAge }
+
 // observeAge requires the mutex.
 func (s *Shedder) observeAge(now, age time.Duration) (isOverloaded bool) {
 	isOverloaded = s.isOverloaded.Load() && now-s.lastLateTime < recoveryTime

@@ -5,6 +5,7 @@ package barrier
 
 import (
 	"context"
+	"github.com/tessaly/registry/internal/base/spin"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,7 +50,7 @@ type Barrier struct {
 	completedTime atomic.Int64
 	isFailing     atomic.Bool
 
-	mutex sync.Mutex
+	mutex spin.Mutex2
 	// sender and the timers are nil outside Run.
 	sender                 Sender
 	timer, completionTimer *poller.Timer

@@ -1,8 +1,8 @@
 package multiraft
 
 import (
+	"github.com/tessaly/registry/internal/base/spin"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -64,7 +64,7 @@ func (u *unappliedEntries) discardThrough(index uint64) {
 
 // countingMutex counts each Lock, before the critical section can change or acknowledge anything. So no change is left uncounted.
 type countingMutex struct {
-	uncounted sync.Mutex
+	uncounted spin.Mutex3
 	// count is nil until CountChanges.
 	count *atomic.Uint64
 }

@@ -1,8 +1,8 @@
 package follow
 
 import (
+	"github.com/tessaly/registry/internal/base/spin"
 	"slices"
-	"sync"
 
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -27,7 +27,7 @@ type DecodeProposal func(position *logentry.Position, term uint64, data []byte) 
 type LogTail struct {
 	decode DecodeProposal
 
-	mutex sync.Mutex
+	mutex spin.Mutex3
 	// committed has the entries through position, which is the state after the Raft entry at index. It starts no earlier
 	// than the last change of the configuration.
 	committed tail

@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"context"
 	"errors"
+	"github.com/tessaly/registry/internal/base/xp"
 	"io"
 	"math"
 	"net"
@@ -66,6 +67,7 @@ type connection struct {
 	unstarted []*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
+	isDrained           bool
 	inlineRunCount      uint64
 	// wait is that of the last input from the socket.
 	wait inputWait
@@ -195,10 +197,17 @@ func (c *connection) open(secure net.Conn) bool {
 // the role to another goroutine, or when the poller will call it again.
 func (c *connection) readFrames() {
 	for c.socket.RunTasks() {
+		if c.isDrained && xp.On(9) && c.socket.IsTaskTurn() {
+			c.prepareToBlock()
+			if c.socket.Pause() {
+				return
+			}
+		}
+		c.isDrained = false
 		ready, err := c.readFrame()
 		switch {
 		case errors.Is(err, poller.ErrNoInput):
-			if c.socket.Pause() {
+			if c.isDrained = true; c.socket.Pause() {
 				return
 			}
 		case err != nil:

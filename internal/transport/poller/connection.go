@@ -2,10 +2,10 @@ package poller
 
 import (
 	"errors"
+	"github.com/tessaly/registry/internal/base/spin"
 	"io"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +49,7 @@ type Connection struct {
 	hasTasks atomic.Bool
 
 	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
-	mutex sync.Mutex
+	mutex spin.Mutex2
 	// attached is nil while the connection is detached, and fileDescriptor is then valid.
 	attached       *nonblocking.Connection
 	fileDescriptor int
@@ -121,6 +121,12 @@ func (c *Connection) Pause() bool {
 	defer c.mutex.Unlock()
 	c.isPaused = c.attached == nil && !c.mayHaveInput && len(c.tasks) == 0
 	return c.isPaused
+}
+
+func (c *Connection) IsTaskTurn() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.attached == nil && !c.mayHaveInput
 }
 
 // Task is work for a connection that does not follow from its input. If isReader is true, it runs in the place of the
@@ -289,7 +295,7 @@ func (c *Connection) readDetached(buffer []byte) (int, error) {
 		c.mayHaveInput = false
 		return 0, ErrNoInput
 	}
-	count, err := nonblocking.Read(uintptr(c.fileDescriptor), buffer)
+	count, err := nonblocking.Receive(uintptr(c.fileDescriptor), buffer)
 	c.mayHaveInput, c.byteCount = count == len(buffer) || count > 0 && c.hasEnded, c.byteCount+count
 	c.age.countRead(count, !c.mayHaveInput)
 	switch {
@@ -337,7 +343,7 @@ func (c *Connection) TryWrite(data []byte) (int, error) {
 }
 
 func (c *Connection) writeDetached(data []byte) (int, error) {
-	count, err := nonblocking.Write(uintptr(c.fileDescriptor), data)
+	count, err := nonblocking.Send(uintptr(c.fileDescriptor), data)
 	if err != nil && !errors.Is(err, unix.EAGAIN) {
 		return 0, os.NewSyscallError("write", err)
 	}

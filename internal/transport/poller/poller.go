@@ -11,6 +11,8 @@ package poller
 import (
 	"errors"
 	"fmt"
+	"github.com/tessaly/registry/internal/base/spin"
+	"github.com/tessaly/registry/internal/base/xp"
 	"runtime"
 	"slices"
 	"sync"
@@ -43,10 +45,11 @@ type Poller struct {
 	isWaiting atomic.Bool
 
 	// mutex guards the remaining fields. It may be locked under a connection's mutex.
-	mutex sync.Mutex
+	mutex spin.Mutex0
 	// slots is indexed by file descriptor.
-	slots []slot
-	queue turnQueue
+	slots  []slot
+	queue  turnQueue
+	counts [7]int64
 	// runnerCount includes the waiting and the yielding runners. It falls to zero only after Close.
 	runnerCount, yieldingCount int
 	// idleRunners have no goroutine.
@@ -95,6 +98,7 @@ func New(start func(func())) (*Poller, error) {
 		return nil, fmt.Errorf("create a poller: %w", err)
 	}
 	p := &Poller{start: start, events: events, processorCount: runtime.GOMAXPROCS(0), meanWaitTime: maxCountedWaitTime}
+	xp.Counters = func() []int64 { p.mutex.Lock(); defer p.mutex.Unlock(); return slices.Clone(p.counts[:]) }
 	p.stallTimer = nonblocking.NewTimer(p.checkForStall)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -119,6 +123,12 @@ func (p *Poller) Close() {
 			slot.connection.Attach()
 		}
 	}
+}
+
+func (p *Poller) IsBusy() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
 }
 
 // addConnection reports whether events of fileDescriptor will reach connection.
@@ -148,6 +158,7 @@ func (p *Poller) removeConnection(fileDescriptor int) {
 func (p *Poller) queueTasks(fileDescriptor int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.counts[6]++
 	p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: ReadClock()})
 	p.requestRunnerIfIdle()
 }
@@ -186,6 +197,7 @@ func (p *Poller) requestRunner(maxCount int) {
 	case p.isRunnerRequested || p.isClosing:
 	case p.isWaiting.Load():
 		p.isRunnerRequested = true
+		p.counts[4]++
 		p.events.wake()
 	case p.runnerCount < maxCount:
 		p.startRunner()
@@ -201,6 +213,7 @@ func (p *Poller) startRunner() {
 		started = newRunner(p)
 	}
 	p.runnerCount++
+	p.counts[3]++
 	p.isRunnerRequested, started.isNew = true, true
 	p.start(started.run)
 }

@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"github.com/tessaly/registry/internal/base/xp"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,16 @@ const (
 	yieldInterval = time.Millisecond
 	yieldTimeout  = 2 * time.Millisecond
 )
+
+var (
+	xAge           = xp.GetMicros("XAGE", maxQueueAge)
+	xSpin          = xp.GetMicros("XSPIN", 0)
+	xMaxRunners    = xp.GetInt("XMAXR", 1000)
+	xNoYield       = xp.GetInt("XNOYIELD", 0) > 0
+	xInput, xYield = xp.NewStage("inq"), xp.NewStage("yld")
+)
+
+var xGosched = xp.NewStage("gos")
 
 // runner takes turns from the queue. One goroutine at a time owns it.
 type runner struct {
@@ -61,7 +72,7 @@ func (r *runner) serveTurns() {
 			return
 		}
 		if connection := state.connection; connection != nil && connection.claimReader(r, next, state.hasEnded) {
-			connection.resume()
+			xp.TimeTurn(connection.resume)
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
 			}
@@ -77,7 +88,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	defer p.mutex.Unlock()
 	if r.isNew {
 		r.isNew, r.busyTime, p.isRunnerRequested = false, now, false
-	} else if now-r.busyTime > yieldInterval {
+	} else if now-r.busyTime > yieldInterval && (!xp.On(10) || now-r.busyTime > 3*yieldInterval) {
 		if p.runnerCount > p.processorCount {
 			// A stall has ended.
 			p.removeRunner(r)
@@ -85,7 +96,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 		}
 		now = r.yield(now)
 	}
-	if p.queue.length > 0 && now-p.collectTime > collectInterval && !p.isWaiting.Load() {
+	if p.queue.length > 0 && now-p.collectTime > collectInterval && (!xp.On(13) || now-p.collectTime > 3*collectInterval) && !p.isWaiting.Load() {
 		r.collectEvents(now)
 	}
 	for p.queue.length == 0 && !p.isWaiting.Load() && !p.isClosing {
@@ -97,10 +108,13 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	}
 	p.observeProgress(now)
 	next = p.queue.take()
+	if p.counts[0]++; p.counts[0]%32 == 0 && next.hasInput {
+		xInput.Observe(now - next.readyTime)
+	}
 	state = p.slots[next.fileDescriptor]
 	p.slots[next.fileDescriptor].isQueued = state.isQueued && !next.hasInput
-	if p.queue.getAge(now) > maxQueueAge {
-		p.requestRunner(p.processorCount)
+	if p.queue.getAge(now) > xAge {
+		p.requestRunner(min(p.processorCount, xMaxRunners))
 	}
 	return state, next, true
 }
@@ -108,8 +122,10 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 // yield releases the poller's mutex meanwhile, and returns the time.
 func (r *runner) yield(now time.Duration) time.Duration {
 	p := r.poller
-	if isSaturated := p.runnerCount >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
+	if isSaturated := !xNoYield && p.runnerCount >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
 		p.yieldingCount++
+		p.counts[5]++
+		before := now
 		p.mutex.Unlock()
 		if r.hasLeftRuntimePoller = isSaturated; isSaturated {
 			r.pollWaiter.Wait(yieldTimeout)
@@ -119,6 +135,7 @@ func (r *runner) yield(now time.Duration) time.Duration {
 		now = ReadClock()
 		p.mutex.Lock()
 		p.yieldingCount--
+		xYield.Observe(now - before)
 	}
 	r.busyTime = now
 	return now
@@ -128,6 +145,7 @@ func (r *runner) yield(now time.Duration) time.Duration {
 func (r *runner) collectEvents(now time.Duration) {
 	p := r.poller
 	p.collectTime = now
+	p.counts[2]++
 	p.mutex.Unlock()
 	events := p.events.collect(&r.buffer)
 	p.mutex.Lock()
@@ -139,6 +157,7 @@ func (r *runner) collectEvents(now time.Duration) {
 // waitForEvents releases the poller's mutex meanwhile, and returns the time. It may find no event.
 func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 	p := r.poller
+	p.counts[1]++
 	waitsInKernel := p.meanWaitTime < maxKernelWaitTime && p.processorCount >= minKernelWaitProcessors
 	if p.isWaiting.Store(true); !waitsInKernel && p.runnerCount == 1 {
 		p.cancelStallCheck()
@@ -150,9 +169,17 @@ func (r *runner) waitForEvents(startTime time.Duration) time.Duration {
 		// Rescheduling also wakes a successor for the runtime's poller, without which its sockets and timers would wait 10 to 20 ms.
 		if r.hasLeftRuntimePoller || startTime-r.scheduleTime > rescheduleInterval {
 			runtime.Gosched()
+			xGosched.Observe(ReadClock() - startTime)
 			r.scheduleTime = startTime
 		}
-		events = p.events.waitInKernel(&r.buffer)
+		found := false
+		for xSpin > 0 && !found && ReadClock()-startTime < xSpin {
+			count := pollEpoll(uintptr(p.events.epoll), &r.buffer)
+			events, found = p.events.convertEvents(&r.buffer, count), count > 0
+		}
+		if !found {
+			events = p.events.waitInKernel(&r.buffer)
+		}
 	} else {
 		events = p.events.waitInRuntime(&r.buffer)
 	}
