@@ -61,40 +61,40 @@ again after each step.
 | A used credential is never listed as `unused`. | investigation.md | Checks and three uses of a client secret, through crashes, new disks and full disks |
 | Any key set replaces an issuer's keys, about once a minute. | workloads.md | Seven ways to withdraw a key, and one key that stayed |
 | The agent caches nothing, and replaces a revoked token in its file. | agent.md | Verify, the replay checker, the HTTP recorder |
-| A gateway joins by itself, and a checkpoint never makes it stale. | deployment.md | Restarts from current and older checkpoints |
+| A gateway joins by itself, and a checkpoint never makes it stale. | deployment.md | Restarts with current and older checkpoint files |
 | No node crashes or logs a token. | `node_health` | The exits and logs of the HTTP recorder's cluster |
 
 ## Counts
 
-This is the last run, on d4b50862. It found no violation.
+This is the last run, on cefe1ac8. It found no violation. Faults were drawn at random, so not every kind ran at every size.
 
 | | 3 voters | 6 voters | 9 voters |
 |---|---|---|---|
-| Fault episodes of verify and the HTTP recorder | 19 | 16 | 14 |
-| Of these, with power losses | 9 | 7 | 5 |
-| With full disks | 4 | 3 | 4 |
-| With stopped clocks | 1 | 1 | 0 |
-| Disks that lost power | 66 | 105 | 114 |
-| Verify: operations | 97,245 | 106,370 | 151,077 |
-| Verify: restores | 26 | 12 | 13 |
-| HTTP recorder: acknowledged writes | 3,110 | 2,329 | 3,290 |
-| HTTP recorder: revocations | 395 | 275 | 380 |
-| HTTP recorder: answers | 20,547 | 15,373 | 23,434 |
-| Of these, after a revocation or a removal by the restore | 11,608 | 7,866 | 12,025 |
-| From the token endpoint | 3,559 | 2,418 | 3,673 |
-| From the agent | 3,360 | 1,556 | 1,794 |
-| From the self-joining gateway | 4,276 | 1,986 | 2,160 |
-| HTTP recorder: requests to a minority | 39 | 41 | 47 |
-| HTTP recorder: completed runs of `--issued-by` | 37 | 29 | 39 |
-| HTTP recorder: events compared | 2,833 | 2,111 | 3,001 |
-| Replay checker: faults | 12 | 6 | 9 |
-| Replay checker: writes | 5,728 | 3,727 | 4,836 |
-| Replay checker: other replies | 21,737 | 23,707 | 31,470 |
-| Replay checker: accounts that it could not decide | 1 | 0 | 0 |
-| Replay checker: repeated applications of a prefix revocation | 0 | 2 | 6 |
+| Fault episodes of verify and the HTTP recorder | 18 | 15 | 13 |
+| Of these, with power losses | 8 | 5 | 5 |
+| With full disks | 4 | 4 | 3 |
+| With stopped clocks | 1 | 1 | 1 |
+| Disks that lost power | 68 | 90 | 93 |
+| Verify: operations | 84,103 | 105,428 | 109,929 |
+| Verify: restores | 22 | 15 | 8 |
+| HTTP recorder: acknowledged writes | 2,792 | 2,506 | 2,331 |
+| HTTP recorder: revocations | 339 | 295 | 285 |
+| HTTP recorder: answers | 18,766 | 16,924 | 16,294 |
+| Of these, after a revocation or a removal by the restore | 10,140 | 9,044 | 8,849 |
+| From the token endpoint | 2,980 | 2,786 | 2,657 |
+| From the agent | 3,080 | 1,780 | 1,148 |
+| From the self-joining gateway | 3,913 | 2,132 | 1,552 |
+| HTTP recorder: requests to a minority | 9 | 56 | 48 |
+| HTTP recorder: completed runs of `--issued-by` | 30 | 31 | 32 |
+| HTTP recorder: events compared | 2,591 | 2,230 | 2,099 |
+| Replay checker: faults | 9 | 7 | 9 |
+| Replay checker: writes | 3,425 | 2,517 | 1,818 |
+| Replay checker: other replies | 19,959 | 16,817 | 16,730 |
+| Replay checker: accounts that it could not decide | 2 | 0 | 0 |
+| Replay checker: repeated applications of a prefix revocation | 2 | 0 | 0 |
 
 On a9729022, `tessaly verify --faults all` also passed for four minutes at each size, with 544,435, 706,073 and 505,876 operations, and 40, 34
-and 18 faults. On d4b50862, it passed with leases and six voters, with 145,599 operations.
+and 18 faults. On d4b50862, it passed with leases and six voters, with 145,599 operations, and so did an earlier run of this whole procedure.
 
 ## Finds
 
@@ -107,9 +107,9 @@ and 18 faults. On d4b50862, it passed with leases and six voters, with 145,599 o
 | The agent left `token_id` empty in a valid result. | Every time | A gateway set it | Fixed |
 | A gateway whose clocks had stopped accepted a JWT that expired during the pause. Tokens, secrets and admin tokens were refused. | Every time | Never after a plain pause | Documented |
 | If a zone's disks are lost and the other stores lose power before they are replaced, the shards wait for `trust-disk`, which then loses nothing. | 6 of 6, at all sizes | One lost disk with six or nine voters needs no operator | Now the assumption *Replacement* |
-| A second rollback of every store, after a recovery, reports `missing_since` as 1970. No further token was revoked. | Every time | The first reports the right time | Open; it errs toward caution |
-| `tessaly verify` reports lost writes once the disks of a quorum are short. Its model lacks the early sweep of deleted accounts. | 396 reports in one run | None in the runs without that fault | Open; such faults now follow its recording |
-| A line of `vault events --follow` can lack `principal_account` while the vault has faults. | Tens of lines a run | The copies' later listings had it in the case inspected | Open; the lookup is best effort |
+| A second rollback of every store, after a recovery, reports `missing_since` as 1970. No further token was revoked. | Every time | The first reports the right time | Documented; it errs toward caution |
+| `tessaly verify` reports lost writes once the disks of a quorum are short. Its model lacks the early sweep of deleted accounts. | 396 reports in one run | None in the runs without that fault | Documented; such faults now follow its recording |
+| A line of `vault events --follow` can lack `principal_account` while the vault has faults. | Tens of lines a run | The copies' later listings had it in the case inspected | Documented; the lookup is best effort |
 
 **A repeated prefix revocation breaks no promise.** The replay checker used to report every prefix revocation that a shard applied twice.
 [Semantics](../docs/semantics.md#prefix-revocations) allows that for the repeat of an incomplete call, and the requirements do not ask for a single application. What callers
