@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // minDiscontinuityInterval is the time without an entry after which a leader may have been restored with its memory.
@@ -39,6 +41,28 @@ func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.
 	row.AddDiscontinuity(previous, commitTime)
 	value, err := row.MarshalVT()
 	outcome.Mutations = append(outcome.Mutations, &logentry.Mutation{Key: logentry.SingletonKey(logentry.KindDiscontinuities), Value: value})
+	return err
+}
+
+// checkSnapshotHistory stops the replica if a chunk of the leader's snapshot shows a history without the replica's committed
+// entries. The leader was then rolled back, and installing the snapshot could delete the only copy of a revocation.
+func (r *replica) checkSnapshotHistory(chunk *nodepb.SnapshotChunk) error {
+	own, key := r.committed.Load().GetPosition(), logentry.SingletonKey(logentry.KindDiscontinuities)
+	isExcluded := chunk.GetPosition().Excludes(own)
+	for _, row := range chunk.GetRows() {
+		if bytes.Equal(row.GetKey(), key) {
+			discontinuities, err := decodeDiscontinuities(row.GetValue())
+			if err != nil {
+				return err
+			}
+			isExcluded = isExcluded || discontinuities.Excludes(own)
+		}
+	}
+	if !isExcluded || own.GetSequence() == 0 {
+		return nil
+	}
+	err := fmt.Errorf("the history of the leader's snapshot excludes the committed sequence=%d", own.GetSequence())
+	r.raft.MarkDiverged(err)
 	return err
 }
 

@@ -108,7 +108,7 @@ func (s *snapshotSink) Write(encoded []byte) error {
 			return err
 		}
 	}
-	return nil
+	return s.replica.checkSnapshotHistory(&chunk)
 }
 
 func (s *snapshotSink) startImport(position *logentry.Position) (err error) {
