@@ -69,6 +69,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A revocation by SHA-256 was acknowledged, and its native token stayed valid](bug-digest-revocation-after-a-refusal.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
+- [A snapshot replaced the only intact replica](bug-snapshot-replaced-the-intact-replica.md)
 - [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
 - [A store without its Raft log could not be drained](bug-drain-after-lost-raft-directory.md)
 - [A drain ended early after a restart](bug-drain-ends-early-after-a-restart.md)
