@@ -89,3 +89,21 @@ Checks without a fault are slower than in the first release. One cause is that g
 
 The second release's figures have the same check p99 ratio, although a [leader now lowers floors](released-floor.md#the-lease-path): what that gained,
 the [write path's savings](write-wake-ups.md#results) probably spent. They follow the [restructuring](code-layout.md), which was not timed by itself.
+
+## `baseline` against 85e128da
+
+These are three alternating runs of the first command. **The host was very busy**, so only the second run of `baseline` is near its earlier figures. Each commit used its own defaults and harness:
+`baseline` has leases, and 85e128da a round trip per check and core sets. No answer was wrong, and no request failed.
+
+| | `baseline` | 85e128da |
+|---|---|---|
+| CPU wait, s | 531; 36; 770 | 172; 74; 89 |
+| Check p50 | 25.0; 1.17; 8.96 | 6.53; 3.77; 4.70 |
+| Check p99 | 211; 8.16; 99.8 | 15.0; 13.9; 9.34 |
+| Revocation p50 | 124; 29.8; 76.8 | 10.8; 5.76; 7.52 |
+| Revocation p99 | 272; 45.8; 193 | 22.4; 20.4; 13.0 |
+| CPU per check, µs | 21.0; 32.6; 32.6 | 16.4; 12.0; 14.8 |
+| CPU per write, µs | 1,417; 1,436; 1,107 | 860; 1,023; 987 |
+| Server cores | 12.2; 14.4; 12.5 | 8.1; 8.3; 8.6 |
+
+The servers use about a third less CPU, and revocations are faster in every run. The runs cannot rank the check latencies.
