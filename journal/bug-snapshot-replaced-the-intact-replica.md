@@ -13,4 +13,9 @@ The same 3 runs passed.
 
 **Tests.** `TestSnapshotOfARolledBackLeaderStopsTheReplica` covers both kinds of evidence, and a snapshot that continues the history.
 
-**Limit.** A shard keeps its 64 most telling discontinuities. A leader whose row has dropped the rollback's, and whose sequence has passed the replica's, is not detected.
+**Limits.** A review by a language model found no way in which the rule stops a healthy replica. By reading, it found these remaining ways to lose the intact copy. None was reproduced, and all need two zones rolled back with their memory.
+
+- A drain, a rebalancing or an automatic replacement deletes a moved replica without saving it, even if it has diverged. Keeping diverged replicas would cover only those that have compared histories since their last start.
+- Only the committed position is compared, so an entry that the replica acknowledged, and does not know to be committed, is discarded as in ordinary Raft.
+- A rolled-back leader whose commit times are earlier than the replica's passes, as after a forward clock step in the lost history.
+- A shard keeps only 64 discontinuities, so the rollback's may have been dropped.
