@@ -7,8 +7,8 @@ These checks were run by language models, on one 32-core machine. [The check of 
 | Commit | New seeds | Failures |
 |---|---|---|
 | a9729022 and ec4750f4 | 1,300 | Three exceeded the sandbox's allocation limit, which [was raised](simulation.md) |
-| cefe1ac8 | 2,500, from 8000001 | 8000620 and 8001524 |
-| ffae76fe | 5,000, from 8002501 | 8003930, 8005060, 8005353, 8005450 and 8006787 |
+| cefe1ac8 | 3,000, from 8000001 | 8000620 and 8001524 |
+| ffae76fe | 4,500, from 8003001 | 8003930, 8005060, 8005353, 8005450 and 8006787 |
 
 A seed replays only on the Go source of its commit. Each of the seven named failures was replayed, and its log read. None lost a write or accepted a revoked credential. None is fixed.
 
@@ -21,7 +21,10 @@ A seed replays only on the Go source of its commit. Each of the seven named fail
 
 ## `tessaly verify --faults all`
 
-Two runs of 30 minutes on a9729022 ended early, because the `recovery` checker failed. No safety checker failed.
+On cefe1ac8, a run of 30 minutes with six voters and the new seed 515066035 passed every checker, with 3.8 million operations, 111 fault episodes and 287 restores.
+The only later change to the product is the [refusal of a snapshot from another history](bug-snapshot-replaced-the-intact-replica.md).
+
+Two earlier runs on a9729022 ended early, because the `recovery` checker failed. No safety checker failed.
 
 - The first, with six voters, could not accept a recovery for two minutes. That led to a real bug, which e4225d2 has too: `recovery accept` merges all recent revocations by SHA-256 or prefix in one call, and 100,000 of them
   never fit its 10 s. The call now has five minutes, and reads and sends concurrently. On three saturated cores that concurrency gained nothing: 160 s against 113, in one run each. The same seed then passed for 10 minutes, beyond that episode.
