@@ -308,9 +308,12 @@ type PullEntriesRequest struct {
 	RequiredSequence uint64 `protobuf:"varint,3,opt,name=required_sequence,json=requiredSequence,proto3" json:"required_sequence,omitempty"`
 	// The longest time, in nanoseconds, between two looks for new entries once the stream has caught up. A store
 	// keeps it within 5 to 500 ms.
-	PollInterval  int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PollInterval int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	// If the source no longer has first_sequence, the stream starts at the lowest later sequence that it has. It still ends
+	// at the next missing entry. It is ignored together with required_sequence.
+	SkipsMissingEntries bool `protobuf:"varint,5,opt,name=skips_missing_entries,json=skipsMissingEntries,proto3" json:"skips_missing_entries,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PullEntriesRequest) Reset() {
@@ -369,6 +372,13 @@ func (x *PullEntriesRequest) GetPollInterval() int64 {
 		return x.PollInterval
 	}
 	return 0
+}
+
+func (x *PullEntriesRequest) GetSkipsMissingEntries() bool {
+	if x != nil {
+		return x.SkipsMissingEntries
+	}
+	return false
 }
 
 type EntryBatch struct {
@@ -695,12 +705,13 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x127\n" +
 	"\aapplied\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\aapplied\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xa3\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xd7\x01\n" +
 	"\x12PullEntriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12+\n" +
 	"\x11required_sequence\x18\x03 \x01(\x04R\x10requiredSequence\x12#\n" +
-	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\"N\n" +
+	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\x122\n" +
+	"\x15skips_missing_entries\x18\x05 \x01(\bR\x13skipsMissingEntries\"N\n" +
 	"\n" +
 	"EntryBatch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12&\n" +
@@ -728,11 +739,12 @@ const file_internal_nodepb_feed_proto_rawDesc = "" +
 	"totalBytes\"\x1c\n" +
 	"\x1aAcknowledgeArchiveResponse\"+\n" +
 	"\x13ReadRecoveryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard2\xd5\x03\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard2\xa6\x04\n" +
 	"\vFeedService\x12[\n" +
 	"\fDescribeFeed\x12$.tessaly.node.v1.DescribeFeedRequest\x1a%.tessaly.node.v1.DescribeFeedResponse\x12Q\n" +
 	"\vPullEntries\x12#.tessaly.node.v1.PullEntriesRequest\x1a\x1b.tessaly.node.v1.EntryBatch0\x01\x12O\n" +
-	"\tReadImage\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12m\n" +
+	"\tReadImage\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk0\x01\x12O\n" +
+	"\vReadLineage\x12 .tessaly.node.v1.SnapshotRequest\x1a\x1e.tessaly.node.v1.SnapshotChunk\x12m\n" +
 	"\x12AcknowledgeArchive\x12*.tessaly.node.v1.AcknowledgeArchiveRequest\x1a+.tessaly.node.v1.AcknowledgeArchiveResponse\x12V\n" +
 	"\fReadRecovery\x12$.tessaly.node.v1.ReadRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRowB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
@@ -780,15 +792,17 @@ var file_internal_nodepb_feed_proto_depIdxs = []int32{
 	0,  // 8: tessaly.node.v1.FeedService.DescribeFeed:input_type -> tessaly.node.v1.DescribeFeedRequest
 	4,  // 9: tessaly.node.v1.FeedService.PullEntries:input_type -> tessaly.node.v1.PullEntriesRequest
 	14, // 10: tessaly.node.v1.FeedService.ReadImage:input_type -> tessaly.node.v1.SnapshotRequest
-	6,  // 11: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
-	9,  // 12: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
-	1,  // 13: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
-	5,  // 14: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
-	15, // 15: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
-	8,  // 16: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
-	16, // 17: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	14, // 11: tessaly.node.v1.FeedService.ReadLineage:input_type -> tessaly.node.v1.SnapshotRequest
+	6,  // 12: tessaly.node.v1.FeedService.AcknowledgeArchive:input_type -> tessaly.node.v1.AcknowledgeArchiveRequest
+	9,  // 13: tessaly.node.v1.FeedService.ReadRecovery:input_type -> tessaly.node.v1.ReadRecoveryRequest
+	1,  // 14: tessaly.node.v1.FeedService.DescribeFeed:output_type -> tessaly.node.v1.DescribeFeedResponse
+	5,  // 15: tessaly.node.v1.FeedService.PullEntries:output_type -> tessaly.node.v1.EntryBatch
+	15, // 16: tessaly.node.v1.FeedService.ReadImage:output_type -> tessaly.node.v1.SnapshotChunk
+	15, // 17: tessaly.node.v1.FeedService.ReadLineage:output_type -> tessaly.node.v1.SnapshotChunk
+	8,  // 18: tessaly.node.v1.FeedService.AcknowledgeArchive:output_type -> tessaly.node.v1.AcknowledgeArchiveResponse
+	16, // 19: tessaly.node.v1.FeedService.ReadRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

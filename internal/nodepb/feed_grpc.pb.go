@@ -23,6 +23,7 @@ const (
 	FeedService_DescribeFeed_FullMethodName       = "/tessaly.node.v1.FeedService/DescribeFeed"
 	FeedService_PullEntries_FullMethodName        = "/tessaly.node.v1.FeedService/PullEntries"
 	FeedService_ReadImage_FullMethodName          = "/tessaly.node.v1.FeedService/ReadImage"
+	FeedService_ReadLineage_FullMethodName        = "/tessaly.node.v1.FeedService/ReadLineage"
 	FeedService_AcknowledgeArchive_FullMethodName = "/tessaly.node.v1.FeedService/AcknowledgeArchive"
 	FeedService_ReadRecovery_FullMethodName       = "/tessaly.node.v1.FeedService/ReadRecovery"
 )
@@ -41,6 +42,8 @@ type FeedServiceClient interface {
 	PullEntries(ctx context.Context, in *PullEntriesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
 	// ReadImage streams every row of a replica at one position, in key order.
 	ReadImage(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
+	// ReadLineage returns the rows of logentry.LineageKinds that a replica has at one position.
+	ReadLineage(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotChunk, error)
 	// AcknowledgeArchive reports what the calling vault copy has made durable. The vault calls every
 	// store, and each keeps its log until two copies have acknowledged it, up to its backlog budget.
 	AcknowledgeArchive(ctx context.Context, in *AcknowledgeArchiveRequest, opts ...grpc.CallOption) (*AcknowledgeArchiveResponse, error)
@@ -104,6 +107,16 @@ func (c *feedServiceClient) ReadImage(ctx context.Context, in *SnapshotRequest, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FeedService_ReadImageClient = grpc.ServerStreamingClient[SnapshotChunk]
 
+func (c *feedServiceClient) ReadLineage(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotChunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SnapshotChunk)
+	err := c.cc.Invoke(ctx, FeedService_ReadLineage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *feedServiceClient) AcknowledgeArchive(ctx context.Context, in *AcknowledgeArchiveRequest, opts ...grpc.CallOption) (*AcknowledgeArchiveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcknowledgeArchiveResponse)
@@ -138,6 +151,8 @@ type FeedServiceServer interface {
 	PullEntries(*PullEntriesRequest, grpc.ServerStreamingServer[EntryBatch]) error
 	// ReadImage streams every row of a replica at one position, in key order.
 	ReadImage(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
+	// ReadLineage returns the rows of logentry.LineageKinds that a replica has at one position.
+	ReadLineage(context.Context, *SnapshotRequest) (*SnapshotChunk, error)
 	// AcknowledgeArchive reports what the calling vault copy has made durable. The vault calls every
 	// store, and each keeps its log until two copies have acknowledged it, up to its backlog budget.
 	AcknowledgeArchive(context.Context, *AcknowledgeArchiveRequest) (*AcknowledgeArchiveResponse, error)
@@ -161,6 +176,9 @@ func (UnimplementedFeedServiceServer) PullEntries(*PullEntriesRequest, grpc.Serv
 }
 func (UnimplementedFeedServiceServer) ReadImage(*SnapshotRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadImage not implemented")
+}
+func (UnimplementedFeedServiceServer) ReadLineage(context.Context, *SnapshotRequest) (*SnapshotChunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLineage not implemented")
 }
 func (UnimplementedFeedServiceServer) AcknowledgeArchive(context.Context, *AcknowledgeArchiveRequest) (*AcknowledgeArchiveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcknowledgeArchive not implemented")
@@ -229,6 +247,24 @@ func _FeedService_ReadImage_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FeedService_ReadImageServer = grpc.ServerStreamingServer[SnapshotChunk]
 
+func _FeedService_ReadLineage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServiceServer).ReadLineage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FeedService_ReadLineage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServiceServer).ReadLineage(ctx, req.(*SnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _FeedService_AcknowledgeArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcknowledgeArchiveRequest)
 	if err := dec(in); err != nil {
@@ -275,6 +311,10 @@ var FeedService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeFeed",
 			Handler:    _FeedService_DescribeFeed_Handler,
+		},
+		{
+			MethodName: "ReadLineage",
+			Handler:    _FeedService_ReadLineage_Handler,
 		},
 		{
 			MethodName: "AcknowledgeArchive",
