@@ -51,7 +51,7 @@ simulate:
 		$(GO) test -v -count=1 -timeout 0 -run '^TestSimulation$$' ./internal/devtools/simulation
 
 # Upgrades a cluster under load from the commit RELEASE, one zone at a time. It needs that commit in the clone.
-RELEASE := e4225d2
+RELEASE := 61c3ceb4
 test-upgrade: build
 	rm -rf bin/release && mkdir bin/release
 	git archive --output bin/release/source.tar $(RELEASE)

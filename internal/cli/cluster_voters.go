@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
@@ -44,9 +42,6 @@ N copies of the data.
 			}
 			return app.callCluster(func(cluster tessalyv1.ClusterServiceClient) error {
 				response, err := cluster.SetVotersPerZone(command.Context(), &tessalyv1.SetVotersPerZoneRequest{VotersPerZone: uint32(votersPerZone)})
-				if grpcstatus.Code(err) == codes.Unimplemented {
-					return fmt.Errorf("the node runs a release without voters_per_zone; upgrade every node first: %w", err)
-				}
 				result := votersOutput{votersPerZone, response.GetTopologyVersion()}
 				if err == nil && !detach {
 					err = waitUntilResized(command.Context(), app, result)

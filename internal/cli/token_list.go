@@ -62,7 +62,6 @@ tokens whose use is unknown, and says how many those are.`,
 				unknownCount := 0
 				filter.CountUnknown = func(count int) { unknownCount += count }
 				records := registryClient.SearchTokens(command.Context(), filter, flags.buildOptions()...)
-				// This call also works during an upgrade.
 				if filter.Account != "" && len(filter.Scopes) == 0 && filter.ExpiresWithin == 0 && filter.UnusedFor == 0 {
 					records = registryClient.ListTokens(command.Context(), filter.Account, flags.buildOptions()...)
 				}

@@ -83,8 +83,6 @@ func (l *snapshotLoader) confirmPosition(ctx context.Context, target *shard, pos
 		response, err := l.findPosition(ctx, sources[attempt%len(sources)], target.number, position)
 		if response.GetFound() {
 			return response.GetPosition().GetCommitTime(), nil
-		} else if status.Code(err) == codes.Unimplemented {
-			return 0, err
 		} else if err != nil {
 			continue
 		}

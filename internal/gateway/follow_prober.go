@@ -21,8 +21,6 @@ const (
 	// minBusyRoundSpacing applies while the event loop is busy. Checks then also wait for a runner,
 	// and fewer rounds shorten that wait. See journal/fleet-capacity.md.
 	minBusyRoundSpacing = 400 * time.Microsecond
-	// minFullRoundSpacing applies while a store needs every probe in every round.
-	minFullRoundSpacing = 500 * time.Microsecond
 )
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
@@ -65,14 +63,12 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	p.replaceOutdatedProbes(sessions)
 	omitted := p.selectOmittedStreams(now)
 	var local *probeStream
-	messageCount, spacing := 0, minRoundSpacing
+	messageCount := 0
 	for _, target := range sessions {
 		if target.probes.isLocal() {
 			local = target.probes
 		} else if !slices.Contains(omitted, target.probes) && target.probes.sendRound(now) {
-			if messageCount++; target.probes.needsEveryProbe() {
-				spacing = minFullRoundSpacing
-			}
+			messageCount++
 		}
 	}
 	if local != nil {
@@ -80,7 +76,7 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	}
 	p.gateway.metrics.probeRounds.Inc()
 	p.gateway.metrics.probeMessages.Add(float64(messageCount))
-	spacing = max(spacing, time.Duration(messageCount)*spacingPerMessage)
+	spacing := max(minRoundSpacing, time.Duration(messageCount)*spacingPerMessage)
 	if p.eventLoop.IsBusy() {
 		spacing = max(spacing, minBusyRoundSpacing)
 	}

@@ -26,22 +26,15 @@ type probeCall struct {
 	link       *freshness.Link
 	isWritable func() bool
 	send       func(*nodepb.LogProbeRequest)
-	// keepsProbes is set once the store has returned a round number. An older version needs every probe in every request.
-	keepsProbes atomic.Bool
 	// hasMissedRound is set if the last round was not sent on this call.
 	hasMissedRound atomic.Bool
 	// roundTrip is that of the last answered round.
 	roundTrip atomic.Int64
-	// probeCounts has the number of probes of each unanswered request, until keepsProbes is set.
-	probeCounts chan int
 
-	// The remaining fields belong to the sender of rounds. unsent is a subset of probes, and both are keyed by shard.
-	round          uint64
-	probes, unsent map[uint32]*nodepb.LogProbe
+	// The remaining fields belong to the sender of rounds. unsent has the probes that the store lacks, by shard.
+	round  uint64
+	unsent map[uint32]*nodepb.LogProbe
 }
-
-// maxFullRequests bounds the unanswered requests that carry every probe.
-const maxFullRequests = 256
 
 func newProbeStream(owner *session) *probeStream {
 	return &probeStream{session: owner, prober: &owner.gateway.prober}
@@ -60,11 +53,6 @@ func (p *probeStream) GetAnsweredTime() time.Duration {
 	return 0
 }
 
-func (p *probeStream) needsEveryProbe() bool {
-	call := p.call.Load()
-	return call != nil && !call.keepsProbes.Load()
-}
-
 // estimateRoundTrip returns freshness.Never while there is no call.
 func (p *probeStream) estimateRoundTrip(now time.Duration) time.Duration {
 	if call := p.call.Load(); call != nil {
@@ -75,36 +63,29 @@ func (p *probeStream) estimateRoundTrip(now time.Duration) time.Duration {
 
 func (p *probeStream) replaceProbe(probe *nodepb.LogProbe) {
 	if call := p.call.Load(); call != nil {
-		call.probes[probe.GetShard()], call.unsent[probe.GetShard()] = probe, probe
+		call.unsent[probe.GetShard()] = probe
 	}
 }
 
 // sendRound returns false if the store has no probe, or cannot take the round at once.
 func (p *probeStream) sendRound(now time.Duration) bool {
 	call := p.call.Load()
-	if call == nil || len(call.probes) == 0 {
+	if call == nil || call.round == 0 && len(call.unsent) == 0 {
 		return false
 	}
-	keepsProbes := call.keepsProbes.Load()
-	isStarted := call.isWritable() && (keepsProbes || len(call.probeCounts) < maxFullRequests) && call.link.StartRound(now)
+	isStarted := call.isWritable() && call.link.StartRound(now)
 	if call.hasMissedRound.Store(!isStarted); !isStarted {
 		return false
 	}
-	probes := call.unsent
-	if !keepsProbes {
-		probes = call.probes
-		call.probeCounts <- len(probes)
-	}
 	call.round++
-	request := &nodepb.LogProbeRequest{Round: call.round, Probes: slices.Collect(maps.Values(probes))}
+	request := &nodepb.LogProbeRequest{Round: call.round, Probes: slices.Collect(maps.Values(call.unsent))}
 	clear(call.unsent)
 	call.send(request)
 	return true
 }
 
 func (p *probeStream) openCall(call *probeCall) {
-	call.link, call.probeCounts = p.prober.links.Open(p.session.storeID), make(chan int, maxFullRequests)
-	call.probes, call.unsent = make(map[uint32]*nodepb.LogProbe), make(map[uint32]*nodepb.LogProbe)
+	call.link, call.unsent = p.prober.links.Open(p.session.storeID), make(map[uint32]*nodepb.LogProbe)
 	p.call.Store(call)
 	p.prober.replaceAllProbes()
 }
@@ -155,16 +136,13 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 
 func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeResponse) (err error) {
 	source, replies, now := p.session, response.GetReplies(), p.session.gateway.readClocks()
-	// A store that does not know the majority's time refuses every probe. An older version still sends a time.
-	if response.GetRound() != 0 || slices.ContainsFunc(replies, func(reply *nodepb.ProbeReply) bool { return len(reply.GetVoters()) > 0 }) {
-		p.prober.observeTime(source.boundMessageTime(now, response.GetWallTime()))
-	}
+	p.prober.observeTime(source.boundMessageTime(now, response.GetWallTime()))
 	isExpected := call.link.ReceiveResponse(response.GetKnownIncarnations(), func() bool {
 		err = dispatchByShard(source.gateway, replies, func(target *shard, reply *nodepb.ProbeReply) error {
 			target.receiveProbeReply(call.link, reply)
 			return nil
 		})
-		return err == nil && call.isComplete(response)
+		return err == nil
 	})
 	if !isExpected {
 		return errors.New("store sent more responses to probes than it got requests")
@@ -177,13 +155,4 @@ func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeR
 		p.prober.barrier.RequestNext()
 	}
 	return err
-}
-
-// isComplete reports whether the response has every reply that has changed. It must be called once for each response.
-func (c *probeCall) isComplete(response *nodepb.LogProbeResponse) bool {
-	if response.GetRound() != 0 {
-		c.keepsProbes.Store(true)
-		return true
-	}
-	return !c.keepsProbes.Load() && len(response.GetReplies()) == <-c.probeCounts
 }

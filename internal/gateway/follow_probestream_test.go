@@ -35,7 +35,6 @@ func buildZonedProber() (g *Gateway, sendRound func(time.Duration) string, calls
 		created := newSession(g, uint64(index+1), zone)
 		sessions[created.storeID] = created
 		calls[zone] = &probeCall{isWritable: func() bool { return true }, send: func(*nodepb.LogProbeRequest) { reached = append(reached, zone) }}
-		calls[zone].keepsProbes.Store(true)
 		created.probes.openCall(calls[zone])
 		created.probes.replaceProbe(new(nodepb.LogProbe))
 	}
@@ -75,13 +74,11 @@ func TestRoundsNeverRelyOnASlowOrUnreachableZone(t *testing.T) {
 
 // The interval follows the smallest gateway of the cluster where leases are enabled.
 func TestFanOutIntervalDoesNotSpaceRounds(t *testing.T) {
-	g, _, calls := buildZonedProber()
+	g, _, _ := buildZonedProber()
 	for _, slowed := range g.getSessions() {
 		slowed.fanOutInterval.Store(int64(fanout.MaxInterval))
 	}
 	require.Equal(t, 3*spacingPerMessage, g.prober.SendRound(time.Hour))
-	calls["b"].keepsProbes.Store(false)
-	require.Equal(t, minFullRoundSpacing, g.prober.SendRound(2*time.Hour), "an older store reads every shard in each round")
 }
 
 func TestStoreThatReturnsRoundsGetsEachProbeOnce(t *testing.T) {
@@ -93,19 +90,4 @@ func TestStoreThatReturnsRoundsGetsEachProbeOnce(t *testing.T) {
 		require.Equal(t, round == 0, len((*requests)[round].GetProbes()) == 1, "round=%d", round)
 	}
 	require.ErrorContains(t, stream.handleResponse(call, &nodepb.LogProbeResponse{Round: 4}), "more responses")
-}
-
-// Such a store omits the last replies of a large response, so a missing reply does not mean that it is unchanged.
-func TestStoreWithoutRoundsGetsEveryProbeAndMustAnswerAll(t *testing.T) {
-	stream, call, requests := openRecordedCall()
-	complete := &nodepb.LogProbeResponse{Replies: []*nodepb.ProbeReply{{HolderId: 1}}}
-	for index, step := range []struct {
-		response             *nodepb.LogProbeResponse
-		expectedAnsweredTime time.Duration
-	}{{complete, 1}, {new(nodepb.LogProbeResponse), 1}, {complete, 3}} {
-		require.True(t, stream.sendRound(time.Duration(index+1)))
-		require.Len(t, (*requests)[index].GetProbes(), 1)
-		require.NoError(t, stream.handleResponse(call, step.response))
-		require.Equal(t, step.expectedAnsweredTime, stream.GetAnsweredTime(), "index=%d", index)
-	}
 }

@@ -153,7 +153,7 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 	})
 	defer watchdog.Stop()
 	now := l.readEarliestTime()
-	request := &nodepb.SnapshotRequest{Shard: shardNumber, AcceptsPackedRows: true, ExpiredThrough: uint32(index.ComputeStartHorizon(now))}
+	request := &nodepb.SnapshotRequest{Shard: shardNumber, ExpiredThrough: uint32(index.ComputeStartHorizon(now))}
 	stream, err := client.ReadValiditySnapshot(ctx, request)
 	if err != nil {
 		return nil, err

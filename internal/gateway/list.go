@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -58,7 +57,6 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 		}
 		read.shardReadSize += listSize
 	}
-	var lacksDocuments atomic.Bool
 	lists := make([]shardList, len(shards))
 	group, groupContext := errgroup.WithContext(ctx)
 	for number, target := range shards {
@@ -72,9 +70,6 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 				},
 			})
 			lists[number] = shardList{response.GetAccounts(), response.GetTruncated() || len(response.GetAccounts()) == int(limit)}
-			if !response.GetIncludesDocuments() {
-				lacksDocuments.Store(true)
-			}
 			return err
 		})
 	}
@@ -87,7 +82,7 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 		return nil, err
 	}
 	accounts, hasMore = slices.Clone(accounts[:count]), hasMore || count < len(accounts)
-	response := &tessalyv1.ListAccountsResponse{Accounts: accounts, IncludesDocuments: !lacksDocuments.Load()}
+	response := &tessalyv1.ListAccountsResponse{Accounts: accounts, IncludesDocuments: request.GetIncludeDocuments()}
 	if hasMore {
 		response.NextPageToken = listing.encodePageToken(accounts[len(accounts)-1].GetName())
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/lastuse"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -70,8 +69,6 @@ func (s registryService) SearchTokens(ctx context.Context, request *tessalyv1.Se
 	defer read.Release()
 	query, err := buildSearchQuery(request, time.Unix(0, g.options.MajorityTime.Read().Earliest))
 	if err != nil {
-		return nil, err
-	} else if err := topology.RequireUpgraded(g.options.Topology.Get()); err != nil {
 		return nil, err
 	}
 	identity := fmt.Sprintf("search %q %q %q %s %s", query.GetStart(), query.GetEnd(), query.GetScopes(),

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 const callTimeout = time.Second
@@ -26,7 +25,7 @@ type Use struct {
 // ReadUses returns one Use for each ID.
 func (t *Tracker) ReadUses(ctx context.Context, ids []token.ID) []Use {
 	uses, current := make([]Use, len(ids)), t.options.Topology.Get()
-	if current.GetShardCount() == 0 || !topology.IsUpgraded(current) {
+	if current.GetShardCount() == 0 {
 		return uses
 	}
 	records, indexes := map[uint32][]byte{}, map[uint32][]int{}

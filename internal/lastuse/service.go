@@ -55,7 +55,7 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		current, changed := s.options.Topology.Watch()
 		var err error
-		for shard := 0; shard < len(current.GetShards()) && topology.IsUpgraded(current) && ctx.Err() == nil; shard++ {
+		for shard := 0; shard < len(current.GetShards()) && ctx.Err() == nil; shard++ {
 			err = errors.Join(err, s.maintainTable(uint32(shard), slices.Contains(current.GetShards()[shard].GetStoreIds(), s.options.StoreID)))
 		}
 		if err != nil {

@@ -78,9 +78,7 @@ func (t *Tracker) reportUses(ctx context.Context) {
 	if current.GetShardCount() == 0 {
 		return
 	}
-	if t.collectUses(current.GetShardCount()); !topology.IsUpgraded(current) {
-		return
-	}
+	t.collectUses(current.GetShardCount())
 	answers := t.callReplicas(ctx, current, t.pending, nodepb.LastUseServiceClient.ReportUses)
 	maps.DeleteFunc(t.pending, func(shard uint32, _ []byte) bool { return len(answers[shard]) >= countMajority(current, shard) })
 }

@@ -25,7 +25,7 @@ const (
 	ownerFormatVersion = 1
 	// storeOwnerFormatVersion adds nothing. Earlier releases refuse it, because their stores would misapply the rows of
 	// logentry.FormatLevel. It rises with that level.
-	storeOwnerFormatVersion = 3
+	storeOwnerFormatVersion = 4
 )
 
 // lostDiskAdvice ends an error that no restart can repair.

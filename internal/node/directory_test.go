@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Earlier releases open a directory only with format_version=1 or 2.
+// Earlier releases open a directory only with format_version=1 to 3.
 func TestUpgradedStoreDirectoryIsClosedToEarlierReleases(t *testing.T) {
 	directory := &dataDirectory{path: t.TempDir()}
 	require.NoError(t, os.WriteFile(directory.locate(ownerFileName), []byte(`{"format_version":1,"cluster_id":"cluster","node_name":"a1"}`), 0o600))
@@ -16,6 +16,6 @@ func TestUpgradedStoreDirectoryIsClosedToEarlierReleases(t *testing.T) {
 		require.NoError(t, directory.preventDowngrade())
 		content, err := os.ReadFile(directory.locate(ownerFileName))
 		require.NoError(t, err)
-		require.JSONEq(t, `{"format_version":3,"cluster_id":"cluster","node_name":"a1"}`, string(content))
+		require.JSONEq(t, `{"format_version":4,"cluster_id":"cluster","node_name":"a1"}`, string(content))
 	}
 }

@@ -66,7 +66,7 @@ func (n *node) findMembershipProblem() string {
 	case n.stopping.Load():
 		return "the node is stopping"
 	case n.self.Restricted && !isMember:
-		return "the gateway has not joined yet; that needs a seed or peer that answers, a leader of the metadata group, and every member upgraded"
+		return "the gateway has not joined yet; that needs a seed or peer that answers, and a leader of the metadata group"
 	case n.topology.Get() == nil:
 		return "no peer has a topology; for a new cluster, run 'tessaly cluster bootstrap', and to replace a lost one, 'tessaly recovery rebuild'"
 	case !isMember:

@@ -28,7 +28,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // LastUseService keeps, on each replica's store, when the shard's tokens were last used. Nothing replicates that, and no
-// check reads it. Gateways call it only once every node has format level 5.
+// check reads it.
 type LastUseServiceClient interface {
 	// ReportUses is idempotent.
 	ReportUses(ctx context.Context, in *UsesRequest, opts ...grpc.CallOption) (*UsesResponse, error)
@@ -69,7 +69,7 @@ func (c *lastUseServiceClient) ReadUses(ctx context.Context, in *UsesRequest, op
 // for forward compatibility.
 //
 // LastUseService keeps, on each replica's store, when the shard's tokens were last used. Nothing replicates that, and no
-// check reads it. Gateways call it only once every node has format level 5.
+// check reads it.
 type LastUseServiceServer interface {
 	// ReportUses is idempotent.
 	ReportUses(context.Context, *UsesRequest) (*UsesResponse, error)

@@ -128,7 +128,7 @@ type ProbeResponse struct {
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
 	// is none.
 	AgreedTime int64 `protobuf:"fixed64,30,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
-	// Absent from a gateway, and from a store below format level 5.
+	// Absent from a gateway.
 	ComparedShards *ComparedShards `protobuf:"bytes,50,opt,name=compared_shards,json=comparedShards,proto3" json:"compared_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -67,8 +67,6 @@ type InspectGroupsResponse struct {
 	// What the node's gateway has received, and what vault copies have reported to its store.
 	GatewayPositions []*WitnessedPosition `protobuf:"bytes,5,rep,name=gateway_positions,json=gatewayPositions,proto3" json:"gateway_positions,omitempty"`
 	VaultPositions   []*WitnessedPosition `protobuf:"bytes,6,rep,name=vault_positions,json=vaultPositions,proto3" json:"vault_positions,omitempty"`
-	// Set by every store, because the previous release requires it.
-	MergesRevocations bool `protobuf:"varint,7,opt,name=merges_revocations,json=mergesRevocations,proto3" json:"merges_revocations,omitempty"`
 	// The shards of which the store has a replica of an earlier epoch whose revocations it has not sent, with the reason.
 	UnmergedShards map[uint32]string `protobuf:"bytes,8,rep,name=unmerged_shards,json=unmergedShards,proto3" json:"unmerged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host name with which the store's disk was last verified, if the store has another now.
@@ -147,13 +145,6 @@ func (x *InspectGroupsResponse) GetVaultPositions() []*WitnessedPosition {
 		return x.VaultPositions
 	}
 	return nil
-}
-
-func (x *InspectGroupsResponse) GetMergesRevocations() bool {
-	if x != nil {
-		return x.MergesRevocations
-	}
-	return false
 }
 
 func (x *InspectGroupsResponse) GetUnmergedShards() map[uint32]string {
@@ -1378,15 +1369,14 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xda\x05\n" +
+	"\x14InspectGroupsRequest\"\xb1\x05\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\rexpects_vault\x18\x03 \x01(\bR\fexpectsVault\x12P\n" +
 	"\breplicas\x18\x04 \x03(\v24.tessaly.node.v1.InspectGroupsResponse.ReplicasEntryR\breplicas\x12O\n" +
 	"\x11gateway_positions\x18\x05 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10gatewayPositions\x12K\n" +
-	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x12-\n" +
-	"\x12merges_revocations\x18\a \x01(\bR\x11mergesRevocations\x12c\n" +
+	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x12c\n" +
 	"\x0funmerged_shards\x18\b \x03(\v2:.tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntryR\x0eunmergedShards\x12\x1f\n" +
 	"\vformer_host\x18\x14 \x01(\tR\n" +
 	"formerHost\x1a^\n" +
@@ -1395,7 +1385,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +
 	"\x13UnmergedShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"~\n" +
 	"\x11WitnessedPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x129\n" +

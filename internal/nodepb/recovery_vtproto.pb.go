@@ -111,16 +111,6 @@ func (m *InspectGroupsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			dAtA[i] = 0x42
 		}
 	}
-	if m.MergesRevocations {
-		i--
-		if m.MergesRevocations {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if len(m.VaultPositions) > 0 {
 		for iNdEx := len(m.VaultPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.VaultPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1493,9 +1483,6 @@ func (m *InspectGroupsResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.MergesRevocations {
-		n += 2
-	}
 	if len(m.UnmergedShards) > 0 {
 		for k, v := range m.UnmergedShards {
 			_ = k
@@ -2338,26 +2325,6 @@ func (m *InspectGroupsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MergesRevocations", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MergesRevocations = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnmergedShards", wireType)
@@ -5720,26 +5687,6 @@ func (m *InspectGroupsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MergesRevocations", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MergesRevocations = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnmergedShards", wireType)

@@ -159,7 +159,7 @@ type WriteRequest struct {
 	// When the Go client generated the request's new token IDs, in Unix nanoseconds. Zero if the caller may have used them before.
 	TokenGenerationTime int64 `protobuf:"fixed64,27,opt,name=token_generation_time,json=tokenGenerationTime,proto3" json:"token_generation_time,omitempty"`
 	// Identifies the gateway's call of a prefix revocation. The shard stores it with the result, so a repeat learns which call has
-	// committed the part. Zero until every node is upgraded.
+	// committed the part.
 	AttemptNonce uint64 `protobuf:"fixed64,35,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
 	// The caller chose request_id, so it may repeat the request with another admin token.
 	HasChosenId bool `protobuf:"varint,40,opt,name=has_chosen_id,json=hasChosenId,proto3" json:"has_chosen_id,omitempty"`
@@ -932,7 +932,6 @@ type ReadRequest_ListTokens struct {
 }
 
 type ReadRequest_SearchTokens struct {
-	// Requires format level 5.
 	SearchTokens *SearchTokensQuery `protobuf:"bytes,20,opt,name=search_tokens,json=searchTokens,proto3,oneof"`
 }
 
@@ -1204,7 +1203,7 @@ type ReadResponse struct {
 	// For search_tokens: the last row that was read unless the range has ended, and the number of rows read.
 	ResumeKey       []byte `protobuf:"bytes,20,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	ScannedRowCount uint32 `protobuf:"varint,21,opt,name=scanned_row_count,json=scannedRowCount,proto3" json:"scanned_row_count,omitempty"`
-	// Confirms ListAccountsQuery.include_documents, which an earlier release ignores.
+	// Repeats ListAccountsQuery.include_documents. A gateway of format level 5 requires that.
 	IncludesDocuments bool `protobuf:"varint,7,opt,name=includes_documents,json=includesDocuments,proto3" json:"includes_documents,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2112,8 +2111,6 @@ func (x *FindPositionResponse) GetPosition() *logentry.Position {
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Set for every validity snapshot, because the previous release requires it.
-	AcceptsPackedRows bool `protobuf:"varint,2,opt,name=accepts_packed_rows,json=acceptsPackedRows,proto3" json:"accepts_packed_rows,omitempty"`
 	// A validity snapshot may omit the tokens and the revocations of IDs that expire through this Unix second.
 	ExpiredThrough uint32 `protobuf:"varint,20,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2155,13 +2152,6 @@ func (x *SnapshotRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
-}
-
-func (x *SnapshotRequest) GetAcceptsPackedRows() bool {
-	if x != nil {
-		return x.AcceptsPackedRows
-	}
-	return false
 }
 
 func (x *SnapshotRequest) GetExpiredThrough() uint32 {
@@ -2481,7 +2471,7 @@ type LogProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each replaces the call's earlier probe of its shard, and gets a reply.
 	Probes []*LogProbe `protobuf:"bytes,1,rep,name=probes,proto3" json:"probes,omitempty"`
-	// Unless it is zero, the request also repeats the last probe of every other shard, which gets a reply only if that has changed.
+	// It counts the requests. Each also repeats the last probe of every other shard, which gets a reply only if that has changed.
 	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2531,7 +2521,6 @@ func (x *LogProbeRequest) GetRound() uint64 {
 	return 0
 }
 
-// LogProbeResponse may lack the replies to the last probes if it is large and has no round.
 type LogProbeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*ProbeReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -2540,7 +2529,7 @@ type LogProbeResponse struct {
 	// The store's own incarnation, and the highest of each other store that it knows. They apply to this and
 	// all later responses of the call, and are omitted unless they have changed.
 	KnownIncarnations map[uint64]uint64 `protobuf:"bytes,3,rep,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// That of the request. Zero from a version that answers only the probes in the request.
+	// That of the request.
 	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2733,7 +2722,7 @@ type Subscription struct {
 	// The logentry.ShortenHash of that entry, or zero if it is unknown. The leader sends no update or grant, and
 	// counts no acknowledgement, until it has found the same entry in its own history.
 	ReceivedHash uint64 `protobuf:"fixed64,4,opt,name=received_hash,json=receivedHash,proto3" json:"received_hash,omitempty"`
-	// The gateway can discard entries that never commit, so it receives each one when it is proposed.
+	// Always set. A store of format level 5 otherwise sends each entry when it commits, instead of when it is proposed.
 	AcceptsUncommitted bool `protobuf:"varint,5,opt,name=accepts_uncommitted,json=acceptsUncommitted,proto3" json:"accepts_uncommitted,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3654,11 +3643,10 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\"g\n" +
 	"\x14FindPositionResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"\x80\x01\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"V\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x13accepts_packed_rows\x18\x02 \x01(\bR\x11acceptsPackedRows\x12'\n" +
-	"\x0fexpired_through\x18\x14 \x01(\rR\x0eexpiredThrough\"\xb4\x02\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x0fexpired_through\x18\x14 \x01(\rR\x0eexpiredThroughJ\x04\b\x02\x10\x03\"\xb4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1f\n" +

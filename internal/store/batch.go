@@ -14,7 +14,6 @@ import (
 	"github.com/tessaly/registry/internal/admission/pacing"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 const (
@@ -87,7 +86,6 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 					return registry.Outcome{}, status.Error(codes.Unavailable, "the gateway checked the credential too long ago, or the store's deny list has it")
 				}
 				environment.Quota.AdmittedIndexBytes = admittedIndexBytes
-				environment.UpgradeError = topology.RequireUpgraded(s.options.Topology.Get())
 				environment.PausesIssuances = part.GetOperations()[0].GetRevokePrefix() != nil
 				environment.AttemptNonce = request.GetAttemptNonce()
 				outcome, err := registry.Evaluate(reader, environment, part, parts[index+1:]...)

@@ -5,7 +5,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -31,7 +30,7 @@ func buildGatewayStore(ctx context.Context, call *nodepb.WriteCall) *GatewayStor
 func (l *leader) offerCommits(jobs []*job, index, sequence uint64) {
 	for _, proposed := range jobs {
 		gatewayStore := proposed.GatewayStore
-		if gatewayStore == nil || !topology.IsUpgraded(l.options.Topology.Get()) {
+		if gatewayStore == nil {
 			continue
 		}
 		l.replica.raft.OfferCommit(l.term, index, gatewayStore.StoreID, func(offer *nodepb.CommitOffer) {

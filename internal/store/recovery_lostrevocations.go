@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"math"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -112,10 +111,6 @@ func (s *Store) ScanCommittedSharedRevocations(ctx context.Context, shard uint32
 
 // ScanSharedRevocations answers request for every shard. An applied row has committed, so the replica need not be able to serve.
 func (s *Store) ScanSharedRevocations(ctx context.Context, request *nodepb.ReadSharedRevocationsRequest, visit func(*logentry.Row) error) error {
-	// The previous release probes for the method with this time.
-	if request.GetAfterTime() == math.MaxInt64 {
-		return nil
-	}
 	if err := s.openViews.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 const (
@@ -86,7 +85,6 @@ func (l *leader) proposeSweepStep(backlogTimer *time.Timer) {
 	l.proposeOwnEntry(func(reader registry.Reader, environment registry.Environment) (outcome registry.Outcome, err error) {
 		isShortOfSpace, _, _ := l.options.GetSpaceShortage(GetGroup(l.replica.shard))
 		l.sweeper.IsShortOfCapacity = isShortOfSpace || now < time.Duration(l.replica.earlySweepEndTime.Load())
-		l.sweeper.IsClusterUpgraded = topology.IsUpgraded(l.options.Topology.Get())
 		l.sweeper.OwedRecordCount = l.sweepSchedule.getDebt()
 		outcome, hasMore, err = l.sweeper.Step(reader, environment, now)
 		return outcome, err

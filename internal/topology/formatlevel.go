@@ -15,11 +15,16 @@ func IsUpgraded(current *nodepb.Topology) bool {
 
 // RequireUpgraded returns a FAILED_PRECONDITION error that names a member below logentry.FormatLevel, or nil if there is none.
 func RequireUpgraded(current *nodepb.Topology) error {
+	return RequireFormatLevel(current, logentry.FormatLevel)
+}
+
+// RequireFormatLevel returns a FAILED_PRECONDITION error that names a member below level, or nil if there is none.
+func RequireFormatLevel(current *nodepb.Topology, level uint32) error {
 	for _, node := range current.GetNodes() {
-		if node.GetFormatLevel() < logentry.FormatLevel {
+		if node.GetFormatLevel() < level {
 			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
 				"node=%q has format_level=%d, expected at least %d; upgrade or remove it first",
-				node.GetName(), node.GetFormatLevel(), logentry.FormatLevel)
+				node.GetName(), node.GetFormatLevel(), level)
 		}
 	}
 	return nil
@@ -41,6 +46,19 @@ func CheckFormatLevel(current *nodepb.Topology, name string, level uint32) error
 	if expected := max(ComputeFormatLevel(current), logentry.MinPeerFormatLevel); level < expected {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
 			"node=%q has format_level=%d, expected at least %d: its executable is too old for this cluster; upgrade it", name, level, expected)
+	}
+	return nil
+}
+
+// CheckPeerFormatLevel is CheckFormatLevel for a connection. It also refuses the previous release while a member is older still,
+// because that release would replicate to the member rows that it misreads.
+func CheckPeerFormatLevel(current *nodepb.Topology, name string, level uint32) error {
+	if err := CheckFormatLevel(current, name, level); err != nil || level >= logentry.FormatLevel {
+		return err
+	}
+	if err := RequireFormatLevel(current, logentry.MinPeerFormatLevel); err != nil {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION,
+			"node=%q has format_level=%d, and its upgrade is incomplete: %v", name, level, err)
 	}
 	return nil
 }

@@ -58,12 +58,12 @@ type Connection struct {
 // cluster. resolveAddress is called for each connection attempt.
 func Dial(identity *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
 	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress}
-	directConfig := c.newClientConfig(identity, level5DirectProtocol, directProtocol)
+	directConfig := c.newClientConfig(identity, listProtocols(getDirectProtocol)...)
 	directConfig.DynamicRecordSizingDisabled = true
 	c.directCredentials = identity.TransportCredentials(directConfig)
 	var err error
 	c.ClientConn, err = grpc.NewClient("passthrough:///"+c.authority,
-		grpc.WithTransportCredentials(identity.TransportCredentials(c.newClientConfig(identity, level5GRPCProtocol))),
+		grpc.WithTransportCredentials(identity.TransportCredentials(c.newClientConfig(identity, listProtocols(getGRPCProtocol)...))),
 		grpc.WithPerRPCCredentials(wireVersionSender{}),
 		grpc.WithContextDialer(c.openSharedSocket),
 		grpc.WithUnaryInterceptor(c.countUnaryCall),

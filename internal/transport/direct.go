@@ -47,7 +47,7 @@ func findDirectStream(streamContext context.Context) *directStream {
 type directStreamKey struct{}
 
 const (
-	// directProtocol is the ALPN name of a direct stream, and the version of its framing.
+	// directProtocol starts the ALPN name of a direct stream, and has the version of its framing.
 	directProtocol = "tessaly-direct/1"
 	// A frame is payload_size[4] kind[1] payload, little-endian.
 	frameHeaderSize = 5

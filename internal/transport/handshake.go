@@ -1,39 +1,64 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/peer"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
 )
 
-// These ALPN identifiers name the same protocols as directProtocol and "h2". Negotiating one tells each side that the other
-// has format level 5. The previous release ignores them.
-const (
-	level5DirectProtocol = "tessaly-direct/1+level5"
-	level5GRPCProtocol   = "h2+level5"
-)
+// getDirectProtocol and getGRPCProtocol return ALPN identifiers for directProtocol and HTTP/2. Negotiating one tells each side
+// that the other has at least that format level.
+func getDirectProtocol(level uint32) string { return fmt.Sprintf("%s+level%d", directProtocol, level) }
+func getGRPCProtocol(level uint32) string   { return fmt.Sprintf("h2+level%d", level) }
 
-func isDirectProtocol(protocol string) bool {
-	return protocol == directProtocol || protocol == level5DirectProtocol
+// listProtocols returns the identifiers of every supported level, the highest first.
+func listProtocols(getProtocol func(level uint32) string) (protocols []string) {
+	for level := uint32(logentry.FormatLevel); level >= logentry.MinPeerFormatLevel; level-- {
+		protocols = append(protocols, getProtocol(level))
+	}
+	return protocols
 }
 
-// checkPeerFormatLevel refuses a node whose executable is too old for the cluster. An earlier release announces no level, so
-// it counts with the one that it has published as a member. A nil members accepts every node.
-func checkPeerFormatLevel(members *topology.Cache, name, protocol string) error {
-	if members == nil || protocol == level5DirectProtocol || protocol == level5GRPCProtocol {
-		return nil
+func isDirectProtocol(protocol string) bool { return strings.HasPrefix(protocol, directProtocol+"+") }
+
+// levelsByProtocol lacks the identifiers of the releases that are no longer supported.
+var levelsByProtocol = func() map[string]uint32 {
+	levels := map[string]uint32{}
+	for level := uint32(logentry.MinPeerFormatLevel); level <= logentry.FormatLevel; level++ {
+		levels[getDirectProtocol(level)], levels[getGRPCProtocol(level)] = level, level
 	}
-	level := uint32(logentry.MinPeerFormatLevel)
-	if member, found := members.NodeByName(name); found {
-		level = min(level, member.GetFormatLevel())
+	return levels
+}()
+
+// parseFormatLevel returns an upper bound for a release that is no longer supported.
+func parseFormatLevel(protocol string) uint32 {
+	return cmp.Or(levelsByProtocol[protocol], logentry.MinPeerFormatLevel-1)
+}
+
+// GetPeerFormatLevel returns the format level of the other end of a call between nodes, but at most logentry.FormatLevel. ctx is
+// that of a server's handler or of a client's stream.
+func GetPeerFormatLevel(ctx context.Context) uint32 {
+	connection, _ := peer.FromContext(ctx)
+	return parseFormatLevel(getProtocol(connection.AuthInfo))
+}
+
+// checkPeerFormatLevel refuses a node whose executable is too old for this one, or for the cluster. members may be nil.
+func checkPeerFormatLevel(members *topology.Cache, name string, level uint32) error {
+	var current *nodepb.Topology
+	if members != nil {
+		current = members.Get()
 	}
-	return topology.CheckFormatLevel(members.Get(), name, level)
+	return topology.CheckPeerFormatLevel(current, name, level)
 }
 
 // newClientConfig offers protocols, and fails the handshake with a node that checkPeerFormatLevel refuses.
@@ -47,7 +72,7 @@ func (c *Connection) newClientConfig(identity *pki.Credentials, protocols ...str
 		if err := verifyIdentity(state); err != nil {
 			return err
 		}
-		if err := checkPeerFormatLevel(c.members, c.name, state.NegotiatedProtocol); err != nil {
+		if err := checkPeerFormatLevel(c.members, c.name, parseFormatLevel(state.NegotiatedProtocol)); err != nil {
 			return errors.New(err.Error()) // gRPC would report a wrapped status as INTERNAL instead of UNAVAILABLE.
 		}
 		return nil
@@ -58,13 +83,14 @@ func (c *Connection) newClientConfig(identity *pki.Credentials, protocols ...str
 // RequireFormatLevel makes the server refuse the nodes that are too old for the topology in members. It must precede Serve.
 func (n *NodeServer) RequireFormatLevel(members *topology.Cache) { n.members = members }
 
-// checkCallerFormatLevel exempts the vault, which other operators upgrade, and which must go on archiving until they have.
+// checkCallerFormatLevel accepts a vault node of the previous release in any cluster. Other operators upgrade it, and it must go
+// on archiving until they have.
 func (n *NodeServer) checkCallerFormatLevel(ctx context.Context, caller pki.Identity) error {
+	members := n.members
 	if !caller.Role.IsMember() {
-		return nil
+		members = nil
 	}
-	connection, _ := peer.FromContext(ctx)
-	return checkPeerFormatLevel(n.members, caller.Name, getProtocol(connection.AuthInfo))
+	return checkPeerFormatLevel(members, caller.Name, GetPeerFormatLevel(ctx))
 }
 
 // watchFormatLevel ends stream when the required level rises above its caller's, as after the removal of the last old member.

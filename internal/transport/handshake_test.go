@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"testing"
@@ -68,34 +69,46 @@ func (c *mixedCluster) checkHealth(connection grpc.ClientConnInterface, err erro
 	return err
 }
 
-func (c *mixedCluster) callAsEarlierRelease(caller *pki.Credentials) error {
+// offerLevel makes config announce level, as the release with that level does. Below level 5 there was no announcement.
+func offerLevel(config *tls.Config, level uint32) *tls.Config {
+	if level >= 5 {
+		config.NextProtos = []string{getGRPCProtocol(level)}
+	}
+	return config
+}
+
+func (c *mixedCluster) callAtLevel(caller *pki.Credentials, level uint32) error {
 	connection, err := grpc.NewClient("passthrough:///"+c.newAddress, grpc.WithPerRPCCredentials(wireVersionSender{}),
-		grpc.WithTransportCredentials(caller.TransportCredentials(caller.ClientConfig(pki.RoleNode, "new"))))
+		grpc.WithTransportCredentials(caller.TransportCredentials(offerLevel(caller.ClientConfig(pki.RoleNode, "new"), level))))
 	c.Cleanup(func() { require.NoError(c, connection.Close()) })
 	return c.checkHealth(connection, err)
 }
 
 func TestEarlierExecutableIsRefusedInBothDirections(t *testing.T) {
 	for _, test := range []struct {
+		oldLevel      uint32
 		levels        map[string]uint32
 		expectedError string
 	}{
-		{map[string]uint32{"new": 5, "old": 4}, ""},
-		{map[string]uint32{"new": 5, "old": 4, "dead": 0}, ""},
-		{map[string]uint32{"new": 1, "old": 1}, "format_level=1, expected at least 4"},
-		{map[string]uint32{"new": 5, "old": 5}, "format_level=4, expected at least 5"},
-		{map[string]uint32{"new": 5}, "format_level=4, expected at least 5"},
+		{5, map[string]uint32{"new": 6, "old": 5}, ""},
+		{5, nil, ""},
+		{5, map[string]uint32{"new": 6, "old": 5, "dead": 4}, "upgrade is incomplete"},
+		{5, map[string]uint32{"new": 6, "old": 6}, "format_level=5, expected at least 6"},
+		{5, map[string]uint32{"new": 6}, "format_level=5, expected at least 6"},
+		{4, map[string]uint32{"new": 4, "old": 4}, "format_level=4, expected at least 5"},
+		{4, map[string]uint32{"new": 5, "old": 5}, "format_level=4, expected at least 5"},
+		{4, nil, "format_level=4, expected at least 5"},
 	} {
-		t.Run(fmt.Sprint(test.levels), func(t *testing.T) {
+		t.Run(fmt.Sprint(test.oldLevel, test.levels), func(t *testing.T) {
 			c := startMixedCluster(t)
 			c.publishLevels(test.levels)
-			oldServer := grpc.NewServer(grpc.Creds(c.oldCredentials.TransportCredentials(c.oldCredentials.NodeServerConfig())))
+			oldServer := grpc.NewServer(grpc.Creds(c.oldCredentials.TransportCredentials(offerLevel(c.oldCredentials.NodeServerConfig(), test.oldLevel))))
 			grpc_health_v1.RegisterHealthServer(oldServer, health.NewServer())
 			pool := NewPool(c.newCredentials, c.members, map[string]string{"new": c.newAddress, "old": c.serve(oldServer.Serve, oldServer.Stop)})
 			t.Cleanup(func() { require.NoError(t, pool.Close()) })
 
 			for code, err := range map[codes.Code]error{
-				codes.FailedPrecondition: c.callAsEarlierRelease(c.oldCredentials),
+				codes.FailedPrecondition: c.callAtLevel(c.oldCredentials, test.oldLevel),
 				codes.Unavailable:        c.checkHealth(pool.DialNode("old", LaneControl)),
 			} {
 				if test.expectedError == "" {
@@ -107,18 +120,19 @@ func TestEarlierExecutableIsRefusedInBothDirections(t *testing.T) {
 			}
 			require.NoError(t, c.checkHealth(pool.DialNode("new", LaneControl)), "the current executable, whatever it has published")
 			vault := c.authority.IssueCredentials(t, pki.Identity{Role: pki.RoleVaultNode, Name: "vault-a", Copy: "a"})
-			require.NoError(t, c.callAsEarlierRelease(vault))
+			require.NoError(t, c.callAtLevel(vault, 5))
+			require.ErrorContains(t, c.callAtLevel(vault, 4), "format_level=4, expected at least 5")
 		})
 	}
 }
 
 func TestStreamOfAnEarlierExecutableEndsWhenTheRequiredLevelRises(t *testing.T) {
 	c := startMixedCluster(t)
-	c.publishLevels(map[string]uint32{"new": 5, "old": 4})
+	c.publishLevels(map[string]uint32{"new": 6, "old": 5})
 	connection, err := DialAddress(c.oldCredentials, "new", c.newAddress)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	connection.directCredentials = c.oldCredentials.TransportCredentials(connection.newClientConfig(c.oldCredentials, directProtocol))
+	connection.directCredentials = c.oldCredentials.TransportCredentials(connection.newClientConfig(c.oldCredentials, getDirectProtocol(5)))
 	openStream := func() grpc.ClientStream {
 		stream, err := connection.NewStream(t.Context(), &idleMethod, "/"+nodeServicePrefix+"Test/Idle", DirectStream)
 		require.NoError(t, err)
@@ -127,7 +141,7 @@ func TestStreamOfAnEarlierExecutableEndsWhenTheRequiredLevelRises(t *testing.T) 
 	stream := openStream()
 	require.NoError(t, stream.RecvMsg(new(emptypb.Empty)))
 
-	c.publishLevels(map[string]uint32{"new": 5})
+	c.publishLevels(map[string]uint32{"new": 6})
 	require.Error(t, stream.RecvMsg(new(emptypb.Empty)))
-	require.ErrorContains(t, openStream().RecvMsg(new(emptypb.Empty)), "format_level=4, expected at least 5")
+	require.ErrorContains(t, openStream().RecvMsg(new(emptypb.Empty)), "format_level=5, expected at least 6")
 }

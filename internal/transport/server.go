@@ -56,7 +56,7 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config := credentials.NodeServerConfig()
-	config.NextProtos = []string{level5DirectProtocol, directProtocol, level5GRPCProtocol} // gRPC adds HTTP/2.
+	config.NextProtos = slices.Concat(listProtocols(getDirectProtocol), listProtocols(getGRPCProtocol)) // gRPC adds HTTP/2.
 	config.DynamicRecordSizingDisabled = true
 	options := append(newServerOptions(),
 		grpc.Creds(LimitHandshakes(dispatchingCredentials{credentials.TransportCredentials(config), server})),

@@ -54,7 +54,7 @@ type ClusterServiceClient interface {
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// SetVotersPerZone changes how many voters each group has in each of its three zones. The replicas then move in the
-	// background. It fails with FAILED_PRECONDITION unless every node is upgraded, and three zones have that many stores.
+	// background. It fails with FAILED_PRECONDITION unless three zones have that many stores.
 	SetVotersPerZone(ctx context.Context, in *SetVotersPerZoneRequest, opts ...grpc.CallOption) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
 	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It
@@ -184,7 +184,7 @@ type ClusterServiceServer interface {
 	// RemoveNode removes a member. It fails with FAILED_PRECONDITION while a group still includes it.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*ChangeMembershipResponse, error)
 	// SetVotersPerZone changes how many voters each group has in each of its three zones. The replicas then move in the
-	// background. It fails with FAILED_PRECONDITION unless every node is upgraded, and three zones have that many stores.
+	// background. It fails with FAILED_PRECONDITION unless three zones have that many stores.
 	SetVotersPerZone(context.Context, *SetVotersPerZoneRequest) (*ChangeMembershipResponse, error)
 	// ForceVerification starts a new epoch for each group that has no leader because stores cannot verify their
 	// disks. A shard is quarantined until its absent voters return without further writes, or until AcceptLoss. It

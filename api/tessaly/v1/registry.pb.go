@@ -2027,7 +2027,7 @@ type WriteResult struct {
 	// Set only with withdrawn_account, if an earlier request has removed the permission: that one's commit time, in Unix nanoseconds.
 	EarlierWithdrawalTime *int64 `protobuf:"varint,10,opt,name=earlier_withdrawal_time,json=earlierWithdrawalTime,proto3,oneof" json:"earlier_withdrawal_time,omitempty"`
 	// True if no account has a revocation's name or prefix, or no known token its ID or SHA-256, as after a typing error. The
-	// revocation is recorded all the same. Otherwise, and until every node is upgraded, the field is absent.
+	// revocation is recorded all the same. Otherwise the field is absent.
 	MatchedNothing *bool `protobuf:"varint,11,opt,name=matched_nothing,json=matchedNothing,proto3,oneof" json:"matched_nothing,omitempty"`
 	// Set only between a store and a gateway: identifies the call that committed a shard's part of a prefix revocation.
 	AttemptNonce *uint64 `protobuf:"fixed64,12,opt,name=attempt_nonce,json=attemptNonce,proto3,oneof" json:"attempt_nonce,omitempty"`

@@ -185,10 +185,6 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if err != nil {
 		return nil, err
 	}
-	// The handshake cannot tell the earlier releases apart if the peer is not a member, or was downgraded.
-	if err := topology.CheckFormatLevel(m.options.Topology.Get(), name, report.Node.GetFormatLevel()); err != nil {
-		return nil, err
-	}
 	return report, m.options.Topology.Update(report.Topology)
 }
 

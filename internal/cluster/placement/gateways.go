@@ -12,7 +12,6 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // A restricted gateway adds and removes itself. Membership decides no check and no lease: a shard's leader waits for a
@@ -40,7 +39,7 @@ func (m *Manager) authorizeGatewayChange(ctx context.Context, name string, chang
 	if running := m.probeGateway(ctx, name); change.GetUpdateNode() != nil && running != nil && !proto.Equal(running, described) {
 		return apierror.New(reasonPrecondition, "gateway %q is running with node_address=%q: stop one of the two processes", name, running.NodeAddress)
 	}
-	return topology.RequireUpgraded(m.options.Topology.Get())
+	return nil
 }
 
 // probeGateway returns the description of the process at a member's address, or nil.

@@ -8,20 +8,13 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // SetVotersPerZone commits the setting, toward which the controller then resizes the groups.
 func (m *Manager) SetVotersPerZone(ctx context.Context, request *tessalyv1.SetVotersPerZoneRequest) (*nodepb.Topology, error) {
-	// A leader of the previous release would answer only that the change is unknown.
-	if err := topology.RequireUpgraded(m.options.Topology.Get()); err != nil {
-		return nil, err
-	}
 	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_SetVotersPerZone{SetVotersPerZone: request}})
 }
 
-// setVotersPerZone requires the upgrade, because more than three voters are safe only if each discards the responses of a
-// superseded incarnation.
 func setVotersPerZone(next *nodepb.Topology, votersPerZone uint32) error {
 	if err := ValidateVotersPerZone(int(votersPerZone)); err != nil {
 		return apierror.New(reasonInvalid, "%v", err)
@@ -33,7 +26,7 @@ func setVotersPerZone(next *nodepb.Topology, votersPerZone uint32) error {
 		return nil
 	}
 	next.VotersPerZone = votersPerZone
-	return topology.RequireUpgraded(next)
+	return nil
 }
 
 // checkDrain refuses a drain that would cost a group more than the drained voter. Only the zone rule takes further ones.

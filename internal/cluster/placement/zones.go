@@ -119,7 +119,7 @@ func requireStoresPerZone(nodes []*nodepb.Node, votersPerZone int) error {
 // selectDefaultVotersPerZone returns the setting of a new cluster whose operator has chosen none.
 func selectDefaultVotersPerZone(planned *nodepb.Topology) uint32 {
 	counts := mapZones(planned.Nodes).countByZone(listUsableStores(planned.Nodes))
-	if !topology.IsUpgraded(planned) || slices.Contains(slices.Collect(maps.Values(counts)), 1) {
+	if slices.Contains(slices.Collect(maps.Values(counts)), 1) {
 		return 1
 	}
 	return 2

@@ -140,15 +140,10 @@ func TestDefaultVotersPerZone(t *testing.T) {
 	require.Equal(t, []int{2, 2, 2}, newModelCluster(t, 2, 1, 2, 2, 2).converge())
 }
 
-func TestVotersPerZoneNeedsStoresAndTheUpgrade(t *testing.T) {
+func TestVotersPerZoneNeedsStores(t *testing.T) {
 	m := newModelCluster(t, 1, 3, 3, 2)
 	require.ErrorContains(t, m.setVotersPerZone(0), "voters_per_zone=0, expected 1 to 3")
 	require.ErrorContains(t, m.setVotersPerZone(3), "store_counts=map[a:3 b:3 c:2]")
-	m.current.Nodes[0].FormatLevel--
-	require.ErrorContains(t, m.setVotersPerZone(2), `node="a1" has format_level`)
-	planned, err := PlanCluster("test", m.current.Nodes, 1, 0)
-	require.NoError(t, err)
-	require.Equal(t, 1, GetVotersPerZone(planned))
 }
 
 func TestSixVotersBecomeFiveAndNeverFour(t *testing.T) {

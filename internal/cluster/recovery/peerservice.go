@@ -39,7 +39,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		}
 		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
-		response.MergesRevocations, response.UnmergedShards = true, s.manager.describeUnmergedShards(current)
+		response.UnmergedShards = s.manager.describeUnmergedShards(current)
 		response.Replicas = options.Store.Host().InspectGroups()
 	}
 	return response, nil

@@ -56,11 +56,10 @@ func (u *undatedPrefixes) tryAddRow(row *logentry.Row) bool {
 	return true
 }
 
-// recordStore follows the last row of a store. One of the previous release has omitted its undated rows.
+// recordStore follows the last row of a store.
 func (u *undatedPrefixes) recordStore(answer *nodepb.InspectGroupsResponse) {
 	u.unreadShards = slices.DeleteFunc(u.unreadShards, func(shard uint32) bool {
-		hasReplica := answer.GetReplicas()[store.GetGroup(shard)].GetAppliedIndex() > 0
-		return hasReplica && answer.GetNode().GetFormatLevel() >= logentry.FormatLevel
+		return answer.GetReplicas()[store.GetGroup(shard)].GetAppliedIndex() > 0
 	})
 }
 
@@ -74,7 +73,7 @@ func (u *undatedPrefixes) selectRevocations(recovery *logentry.RecoveryRow, acti
 		return nil, fmt.Errorf("%w: prefix_count=%d, starting with %q; set undated_prefixes=revoke to revoke its tokens from before "+
 			"the recovery under them, or set undated_prefixes=skip", errUndatedPrefixes, len(prefixes), prefixes[:min(len(prefixes), maxListedPrefixes)])
 	case len(u.unreadShards) > 0:
-		return nil, fmt.Errorf("%w, and no upgraded store has listed those of shards %v; start or upgrade one, or set undated_prefixes=skip",
+		return nil, fmt.Errorf("%w, and no store has listed those of shards %v; start one, or set undated_prefixes=skip",
 			errUndatedPrefixes, u.unreadShards)
 	}
 	value, err := (&logentry.RevocationRow{CommitTime: recovery.GetMissingUntil()}).MarshalVT()

@@ -15,9 +15,12 @@ import (
 	"github.com/tessaly/registry/internal/store"
 )
 
-// buildSweptRows returns the rows of a shard whose sweeps have found the cluster upgraded from upgradeTime on, or never if that is zero.
+// buildSweptRows returns the rows of a shard whose sweeps begin at upgradeTime, or of an unswept one if that is zero.
 func buildSweptRows(t *testing.T, upgradeTime int64) registrytest.Rows {
-	rows, sweeper := registrytest.Rows{}, registry.Sweeper{IsClusterUpgraded: upgradeTime != 0}
+	rows, sweeper := registrytest.Rows{}, registry.Sweeper{}
+	if upgradeTime == 0 {
+		return rows
+	}
 	for _, commitTime := range []int64{upgradeTime, upgradeTime + int64(time.Second)} {
 		outcome, _, err := sweeper.Step(rows, registry.Environment{CommitTime: commitTime}, 0)
 		require.NoError(t, err)
@@ -35,30 +38,29 @@ func TestUndatedPrefixesNeedADecisionOnlyBeforeTheUpgradeMarker(t *testing.T) {
 	)
 	for name, test := range map[string]struct {
 		upgradeTime, revocationTime int64
-		isPreviousRelease           bool
+		lacksReplica                bool
 		action                      tessalyv1.UndatedPrefixAction
 		expectedRowCount            int
 		expectedError               string
 	}{
-		"the source follows the marker":  {upgradeTime: missingSince, isPreviousRelease: true, action: revoke},
+		"the source follows the marker":  {upgradeTime: missingSince, lacksReplica: true, action: revoke},
 		"the source precedes the marker": {upgradeTime: missingSince + 1, expectedError: `["app/"]`},
 		"there is no marker":             {expectedError: `["app/"]`},
 		"the row has a time":             {revocationTime: 1},
 		"revoke":                         {action: revoke, expectedRowCount: 1},
 		"skip":                           {action: skip},
-		"revoke with an unread shard":    {isPreviousRelease: true, action: revoke, expectedError: "shards [1]"},
-		"skip with an unread shard":      {isPreviousRelease: true, action: skip},
+		"revoke with an unread shard":    {lacksReplica: true, action: revoke, expectedError: "shards [1]"},
+		"skip with an unread shard":      {lacksReplica: true, action: skip},
 	} {
 		rows := buildSweptRows(t, test.upgradeTime)
 		value, err := (&logentry.RevocationRow{Sequence: 1, CommitTime: test.revocationTime}).MarshalVT()
 		require.NoError(t, err)
 		rows[string(logentry.NameKey(logentry.KindPrefixRevocation, "app/"))] = value
 		answer := &nodepb.InspectGroupsResponse{
-			Node:     &nodepb.Node{FormatLevel: logentry.FormatLevel},
 			Replicas: map[uint32]*nodepb.InspectedReplica{store.GetGroup(1): {AppliedIndex: 1}},
 		}
-		if test.isPreviousRelease {
-			answer.Node.FormatLevel--
+		if test.lacksReplica {
+			answer.Replicas = nil
 		}
 		undated := newUndatedPrefixes(2, map[uint32]uint64{0: testEpoch})
 		require.NoError(t, registry.ScanUndatedPrefixes(rows, func(row *logentry.Row) error {

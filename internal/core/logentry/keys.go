@@ -81,8 +81,8 @@ const (
 	// KindPrefixAttempt is keyed by prefix and the 8-byte hash of an attempt to revoke it, and holds that attempt's
 	// RevocationRow. It is never changed or removed.
 	KindPrefixAttempt Kind = 0x35
-	// KindUpgradeMarker has no further key bytes and holds the 8-byte commit time of the first sweep that found every node
-	// at format level 5. Every later revocation of a prefix, on any shard, has a commit time.
+	// KindUpgradeMarker has no further key bytes and holds the 8-byte commit time of the first sweep after every node had reached
+	// format level 5. Every later revocation of a prefix, on any shard, has a commit time.
 	KindUpgradeMarker Kind = 0x36
 	// KindFormerAdmin is keyed by name, and holds the 8-byte commit time at which an account of that name last lost a scope to
 	// write or revoke. It is never removed.

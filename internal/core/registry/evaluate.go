@@ -35,8 +35,6 @@ type Environment struct {
 	AttemptNonce uint64
 	// ProposedEntries has the entries that Reader.Scan may omit. It is nil if there are none.
 	ProposedEntries interface{ VisitEntries(func(*logentry.Entry)) }
-	// UpgradeError is the result of topology.RequireUpgraded for a write request: nil once every member is upgraded.
-	UpgradeError error
 	// WildcardSearch is the result of NewWildcardSearch for a request with lost revocations.
 	WildcardSearch *WildcardSearch
 }
@@ -159,8 +157,7 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 		result.CommitTime, result.AccountUid, result.ImportOutcome, result.ImportStep = commitTime, committed.uid, committed.importOutcome, committed.importStep
 		result.TokenId, _ = getNewTokenID(operation)
 		result.WithdrawnAccount, result.EarlierWithdrawalTime = omitZero(withdrawn.account), omitZero(withdrawn.earlierTime)
-		// A gateway of the previous release would pass one shard's answer on as that of all.
-		result.MatchedNothing = omitZero(committed.matchedNothing && e.UpgradeError == nil)
+		result.MatchedNothing = omitZero(committed.matchedNothing)
 		result.AttemptNonce = omitZero(e.AttemptNonce)
 		if committed.hasRevision {
 			result.Revision = e.Sequence
@@ -176,9 +173,6 @@ func (e *evaluator) evaluateOperations(operations []*tessalyv1.Operation, repeat
 func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, error) {
 	if e.mutationBytes >= maxMutationBytes {
 		return effect{}, newArgumentError("the batch's earlier operations write %d bytes, expected less than %d; send a smaller batch", e.mutationBytes, maxMutationBytes)
-	}
-	if ReliesOnPresenceField(operation) {
-		return effect{}, errPresenceFieldIgnored
 	}
 	if err := e.checkNotLostRequest(operation); err != nil {
 		return effect{}, err

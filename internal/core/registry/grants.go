@@ -31,21 +31,12 @@ func (e *evaluator) authorizeGrant(scope string) error {
 	if !validity.IsReservedScope(scope) {
 		return nil
 	}
-	if err := e.access.RequireOperator("grant a reserved scope"); err != nil {
-		return err
-	}
-	if permission, _, _ := parseReservedScope(scope); permission == PermissionGrant && e.UpgradeError != nil {
-		return newPreconditionError("scope=%q requires an upgraded cluster: %v", scope, e.UpgradeError)
-	}
-	return nil
+	return e.access.RequireOperator("grant a reserved scope")
 }
 
-// lacksGrant reports whether scope is an application scope that the principal may not add to an account. The rule starts when
-// every member is upgraded, because no admin token can have PermissionGrant before that.
+// lacksGrant reports whether scope is an application scope that the principal may not add to an account.
 func (e *evaluator) lacksGrant(scope string) bool {
-	// A leader may learn of the upgrade after a credential has received the permission.
-	isEnforced := e.UpgradeError == nil || e.access.AllowsAny(PermissionGrant)
-	return isEnforced && !validity.IsReservedScope(scope) && !e.access.AllowsAll(PermissionWrite) && !e.access.Allows(PermissionGrant, scope)
+	return !validity.IsReservedScope(scope) && !e.access.AllowsAll(PermissionWrite) && !e.access.Allows(PermissionGrant, scope)
 }
 
 // listUngrantedScopes returns ungranted_scopes of a name's row after the principal has written scopes. earlier is the row before that.

@@ -1,7 +1,6 @@
 package registry_test
 
 import (
-	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -67,23 +66,6 @@ func TestGrantScopeSyntax(t *testing.T) {
 	f, longest := newFixture(t), strings.Repeat("a", registry.MaxScopeLength)
 	require.Contains(t, f.submit(mapsWriter, "", createAccount("maps/a", longest)).Results[0].GetError().GetMessage(),
 		("tessaly:grant:" + longest)[:registry.MaxScopeLength]+",")
-}
-
-func TestGrantsStartWithTheUpgrade(t *testing.T) {
-	f := newFixture(t)
-	evaluateCreation := func(principal *nodepb.Principal, scopes ...string) *tessalyv1.Error {
-		environment := f.GetEnvironment()
-		environment.UpgradeError = errors.New(`node="c1"`)
-		outcome, err := registry.Evaluate(f, environment, f.prepareRequest(principal, "", createAccount("maps/a", scopes...)))
-		require.NoError(t, err)
-		return outcome.Results[0].GetError()
-	}
-	require.Nil(t, evaluateCreation(mapsWriter, "ledger:read"))
-	require.Equal(t, permissionDenied, evaluateCreation(mapsWriter, "tessaly:check").GetReason())
-	require.Equal(t, permissionDenied, evaluateCreation(mapsGrantor, "ledger:read").GetReason())
-	refusal := evaluateCreation(operator, "tessaly:check", "tessaly:grant:maps:")
-	require.Equal(t, failedPrecondition, refusal.GetReason())
-	require.Contains(t, refusal.GetMessage(), `node="c1"`)
 }
 
 func TestRemovalOfAGrantRequestsAFence(t *testing.T) {

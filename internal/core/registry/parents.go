@@ -33,14 +33,9 @@ func GetTokenKind(row *logentry.TokenRow) validity.Kind {
 	}
 }
 
-// isRestrictedIssuance reports whether the previous release would issue a less restricted token. request may be nil.
+// isRestrictedIssuance reports whether the token is a client secret or a federation rule, or has a parent. request may be nil.
 func isRestrictedIssuance(request *tessalyv1.IssueTokenRequest) bool {
 	return request.GetClientSecret() || request.GetParentTokenId() != "" || request.GetFederationRule() != nil
-}
-
-// NeedsUpgradedCluster reports whether a node of the previous release would ignore a field on which the operation relies.
-func NeedsUpgradedCluster(operation *tessalyv1.Operation) bool {
-	return ReliesOnPresenceField(operation) || isRestrictedIssuance(operation.GetIssueToken())
 }
 
 func confirmRestrictions(operations []*tessalyv1.Operation, results []*tessalyv1.WriteResult) {
@@ -51,7 +46,7 @@ func confirmRestrictions(operations []*tessalyv1.Operation, results []*tessalyv1
 	}
 }
 
-// CheckRestrictionsApplied fails if nodes of the previous release have committed the operation as a plain issuance.
+// CheckRestrictionsApplied fails if a cluster below format level 5 has committed the operation as a plain issuance.
 func CheckRestrictionsApplied(operation *tessalyv1.Operation, committed *tessalyv1.WriteResult) error {
 	if isRestrictedIssuance(operation.GetIssueToken()) && !committed.GetRestrictionsApplied() {
 		return newPreconditionError("the cluster knows neither client_secret nor parent_token_id, and has issued token_id=%s as an "+

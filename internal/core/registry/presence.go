@@ -10,22 +10,6 @@ import (
 // if_revision and scope_subset have presence, so a zero from an unset variable differs from an omitted field and is refused.
 // A gateway copies them to expected_revision and scopes, which alone a shard evaluates. See journal/fields-with-presence.md.
 
-var errPresenceFieldIgnored = newPreconditionError("the gateway does not know if_revision or scope_subset; upgrade every node first")
-
-// ReliesOnPresenceField reports whether the operation would be less restricted without if_revision or scope_subset. That is
-// false after PrepareOperation or PrepareImport.
-func ReliesOnPresenceField(operation *tessalyv1.Operation) bool {
-	ifRevision, expectedRevision := getRevisionFields(operation)
-	issuance := operation.GetIssueToken()
-	return ifRevision != nil && *expectedRevision == 0 || issuance.GetScopeSubset() != nil && len(issuance.GetScopes()) == 0 ||
-		ReliesOnScopeSubset(operation.GetImportStep().GetToken())
-}
-
-// ReliesOnScopeSubset is ReliesOnPresenceField for an import.
-func ReliesOnScopeSubset(imported *tessalyv1.ImportedToken) bool {
-	return imported.GetScopeSubset() != nil && len(imported.GetScopes()) == 0
-}
-
 func getRevisionFields(operation *tessalyv1.Operation) (ifRevision, expectedRevision *uint64) {
 	switch {
 	case operation.GetUpdateAccount() != nil:

@@ -9,7 +9,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/nodepb"
 )
 
 func buildConditionalWrites(tokenID string, ifRevision, expectedRevision uint64) []*tessalyv1.Operation {
@@ -42,16 +41,4 @@ func TestScopeSubsetRestrictsAnImport(t *testing.T) {
 	_, err = registry.PrepareImport(imported)
 	require.NoError(t, err)
 	require.Equal(t, []string{"read", "write"}, imported.GetScopes())
-}
-
-// A gateway that is not upgraded forwards the fields without copying them.
-func TestShardRejectsPresenceFieldsThatItsGatewayIgnored(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a", "read", "write"))
-	issuance := issueToken("a", f.generateID("a", time.Hour))
-	issuance.GetIssueToken().ScopeSubset = &tessalyv1.ScopeList{Scopes: []string{"read"}}
-	operations := append(buildConditionalWrites(f.issue("a", time.Hour), 99, 0), issuance)
-	for _, result := range f.submitParts([]*nodepb.WriteRequest{{Principal: operator, RequestId: "id", Operations: operations}}).Results {
-		require.Contains(t, result.GetError().GetMessage(), "upgrade every node")
-	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -24,15 +22,6 @@ func PlanReplacement(
 		return 0, BuildUnusableID(id).String()
 	}
 	return ComputeReplacementLifetime(id, record, now, maxLifetime), ""
-}
-
-// selectStoredLifetime returns logentry.TokenRow.lifetime_seconds. A store that is not upgraded would copy that to a replacement
-// with another lifetime.
-func (e *evaluator) selectStoredLifetime(ttl *durationpb.Duration, lifetimeSeconds uint32) uint32 {
-	if e.UpgradeError != nil {
-		return 0
-	}
-	return cmp.Or(uint32(ttl.GetSeconds()), lifetimeSeconds)
 }
 
 // ComputeReplacementLifetime returns the lifetime with which the token was issued, up to maxLifetime unless that is zero, for a

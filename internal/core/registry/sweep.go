@@ -29,8 +29,6 @@ type Sweeper struct {
 	// IsShortOfCapacity removes the tokens and documents of deleted accounts at once, unless a restore is open. A later
 	// restore takes them from the vault.
 	IsShortOfCapacity bool
-	// IsClusterUpgraded is set if every node has reached logentry.FormatLevel.
-	IsClusterUpgraded bool
 	// OwedRecordCount raises the next step's limit of tokens, revocations and deleted accounts.
 	OwedRecordCount int
 
@@ -73,9 +71,7 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	hasCursorMoved := len(step.mutations) > 0
 	s.advanceWatermark(step, monotonicTime)
 	step.removeLostRequestsRows()
-	if s.IsClusterUpgraded {
-		step.putUpgradeMarker()
-	}
+	step.putUpgradeMarker()
 	if step.removeBuckets(logentry.KindRequest, &step.cursor.RequestBucket, step.expireRequestBuckets()) || hasCursorMoved {
 		step.putRow(cursorKey, step.cursor)
 	}

@@ -50,15 +50,12 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 }
 
 func (e *evaluator) buildTokenRow(request *tessalyv1.IssueTokenRequest) (row *logentry.TokenRow, err error) {
-	if isRestrictedIssuance(request) && e.UpgradeError != nil {
-		return nil, e.UpgradeError
-	}
 	row = &logentry.TokenRow{Scopes: request.GetScopes(), Audiences: request.GetAudiences(), ClientSecret: request.GetClientSecret()}
 	if rule := request.GetFederationRule(); rule != nil {
 		row.FederationRule, err = rule.MarshalVT()
 		return row, cmp.Or(e.access.RequireOperator("create a federation rule"), err)
 	}
-	row.LifetimeSeconds = e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
+	row.LifetimeSeconds = cmp.Or(uint32(request.GetTtl().GetSeconds()), request.GetLifetimeSeconds())
 	if HasReservedScope(row.GetScopes()) {
 		row.RevocationsPerMinute = cmp.Or(request.GetRevocationsPerMinute(), e.Limits.DefaultRevocationsPerMinute)
 		row.WriteBytesPerMinute = cmp.Or(request.GetWriteBytesPerMinute(), DefaultWriteBytesPerMinute)
@@ -219,7 +216,7 @@ func (e *evaluator) replaceToken(old *tokenRecord, request *tessalyv1.RotateToke
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, old.id), &logentry.RevocationRow{Sequence: e.Sequence, ReplacementId: id[:]})
-	old.row.Imported, old.row.LifetimeSeconds = false, e.selectStoredLifetime(request.GetTtl(), request.GetLifetimeSeconds())
+	old.row.Imported, old.row.LifetimeSeconds = false, cmp.Or(uint32(request.GetTtl().GetSeconds()), request.GetLifetimeSeconds())
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil
 }

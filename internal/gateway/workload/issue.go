@@ -15,7 +15,6 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/gateway/index"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // TokenResponse is the document of RFC 6749 section 5.1, with the token's ID and the commit time of its issuance.
@@ -55,7 +54,7 @@ func identifySecret(secret string, kind validity.Kind, refusal error) credential
 // IssueToken serves the form and the Authorization values of POST /oauth2/token. A refusal is an *Error.
 func (s *Service) IssueToken(ctx context.Context, form url.Values, authorization []string) (*TokenResponse, error) {
 	request, err := parseTokenRequest(form, authorization)
-	if err := cmp.Or(err, topology.RequireUpgraded(s.topology.Get())); err != nil {
+	if err != nil {
 		time.Sleep(refusalDelay)
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (c *writeCall) chargeRevocations() error {
 	if !c.isCharged {
 		requestID := c.requestID
 		if len(encodeUnresolvedSecrets(c.secrets)) > 0 {
-			// Each attempt searches the index and writes ahead of the request, so none is free, unless an upgrade makes all of them fail.
+			// Each attempt searches the index and writes ahead of the request, so none is free.
 			requestID = requestid.Generate()
 		}
 		c.isCharged, c.unpaid = true, c.writer.revocations.chargeCredit(c.ctx, c.principal, requestID, c.operations)

@@ -9,7 +9,6 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/routing"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // ImportTokens is that method of the registry service.
@@ -25,11 +24,6 @@ func (r *Request) ImportTokens(ctx context.Context, request *tessalyv1.ImportTok
 	}
 	if err := registry.ValidateImport(request); err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(request.GetTokens(), registry.ReliesOnScopeSubset) {
-		if err := topology.RequireUpgraded(writer.options.Topology.Get()); err != nil {
-			return nil, err
-		}
 	}
 	if err := writer.checkConnectionAge(ctx, r.arrival); err != nil {
 		return nil, err

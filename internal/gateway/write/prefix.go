@@ -12,7 +12,6 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // A prefix revocation is a sequence of attempts, each of which every shard commits at most once. An attempt is split if several
@@ -84,9 +83,7 @@ func (c *writeCall) revokePrefix() {
 
 // runPrefixAttempts returns the request's attempts, of which only the last is the result.
 func (c *writeCall) runPrefixAttempts() (attempts []prefixAttempt, err error) {
-	if topology.IsUpgraded(c.writer.options.Topology.Get()) {
-		c.attemptNonce = max(rand.Uint64(), 1)
-	}
+	c.attemptNonce = max(rand.Uint64(), 1)
 	isOwnPart := func(part *tessalyv1.WriteResult) bool { return part.GetAttemptNonce() == c.attemptNonce }
 	for index := range maxPrefixAttempts {
 		startTime := time.Now()

@@ -13,7 +13,6 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 // A provisional authorization is dated before the write's arrival, at a time sample, so any proof since then serves it and the write
@@ -44,13 +43,8 @@ func (s *timeSample) isRecent(arrival writeArrival) bool {
 // timeSamples has the samples of the last two ticks. One is nil if its tick allowed no provisional authorization.
 type timeSamples struct{ older, newer atomic.Pointer[timeSample] }
 
-// recordTimeSample takes none while a store may ignore is_provisional.
 func (w *Writer) recordTimeSample() {
-	var sample *timeSample
-	if topology.IsUpgraded(w.options.Topology.Get()) {
-		sample = w.takeTimeSample()
-	}
-	w.samples.older.Store(w.samples.newer.Swap(sample))
+	w.samples.older.Store(w.samples.newer.Swap(w.takeTimeSample()))
 }
 
 // takeTimeSample returns nil while the clocks could prolong a deadline.

@@ -73,7 +73,6 @@ func TestWriteThatNeedsAFreshProofIsNotSentWithoutOne(t *testing.T) {
 	}{
 		"old sample":        {single, func(*testWriter) { time.Sleep(maxSampleAge - TickInterval) }},
 		"newer leader":      {single, (*testWriter).advanceTerm},
-		"before an upgrade": {single, func(writer *testWriter) { writer.Tick(); writer.Tick() }},
 		"invalid operation": {operations: []*tessalyv1.Operation{buildDeletion("")}},
 		"empty batch":       {},
 		"batch":             {operations: []*tessalyv1.Operation{buildDeletion("payments"), buildDeletion("ledger")}},

@@ -1,7 +1,6 @@
 package write
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +12,6 @@ import (
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/topology"
 )
 
 func (c *writeCall) classifyRequest() (err error) {
@@ -22,12 +20,6 @@ func (c *writeCall) classifyRequest() (err error) {
 	}
 	if err := requestid.CheckTag(c.requestID, c.operations...); err != nil {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
-	}
-	// No program must come to rely on a field that another gateway would ignore.
-	if slices.ContainsFunc(c.operations, registry.NeedsUpgradedCluster) {
-		if err := topology.RequireUpgraded(c.writer.options.Topology.Get()); err != nil {
-			return err
-		}
 	}
 	if err := c.writer.checkConnectionAge(c.ctx, c.arrival); err != nil {
 		return err

@@ -3,7 +3,7 @@ package multiraft
 import "slices"
 
 // maxUnanimousVoterCount is the largest voter set in which a verification asks every voter. For a member, that is what a majority
-// without itself comes to. Seals rely on it, and so do stores of the previous release, which keep superseded responses.
+// without itself comes to. Seals rely on it.
 const maxUnanimousVoterCount = 3
 
 // Replies describes who has answered a store that cannot rule out an older disk. See journal/verification-by-majority.md.

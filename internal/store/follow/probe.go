@@ -55,13 +55,9 @@ func (r *probeResponder) answerRequest(request *nodepb.LogProbeRequest) *nodepb.
 	// A gateway whose clocks were paused decides expiry by the time of the responses that it counts.
 	response.isTimeKnown = options.MajorityTime.IsKnown()
 	for _, message := range request.GetProbes() {
-		if replaced := r.replaceProbe(message); replaced != nil && request.GetRound() == 0 {
-			r.appendReply(response, replaced)
-		}
+		r.replaceProbe(message)
 	}
-	if request.GetRound() != 0 {
-		r.appendChangedReplies(response)
-	}
+	r.appendChangedReplies(response)
 	if known := options.GetKnownIncarnations(); known != r.sentIncarnations {
 		r.sentIncarnations, response.KnownIncarnations = known, known.ByStoreID
 	}
@@ -78,11 +74,11 @@ type responseBuilder struct {
 	byteCount   int
 }
 
-// replaceProbe returns nil for a shard that no cluster has. The result is valid until the next call.
-func (r *probeResponder) replaceProbe(message *nodepb.LogProbe) *countedShard {
+// replaceProbe ignores a shard that no cluster has.
+func (r *probeResponder) replaceProbe(message *nodepb.LogProbe) {
 	number := message.GetShard()
 	if number >= token.MaxShardCount {
-		return nil
+		return
 	}
 	position, isKnown := r.positions[number]
 	if !isKnown {
@@ -96,7 +92,6 @@ func (r *probeResponder) replaceProbe(message *nodepb.LogProbe) *countedShard {
 		Base: freshness.Position{Sequence: message.GetBaseSequence(), Hash: message.GetBaseHash()},
 		Term: message.GetTerm(), Received: message.GetReceivedSequence(),
 	})
-	return replaced
 }
 
 func (r *probeResponder) appendChangedReplies(response *responseBuilder) {

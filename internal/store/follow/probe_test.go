@@ -133,13 +133,3 @@ func TestRoundReadsOnlyTheShardsThatMayHaveChanged(t *testing.T) {
 	}
 	require.Equal(t, []uint32{17}, readShards)
 }
-
-func TestRequestWithoutARoundGetsRepliesToItsOwnProbes(t *testing.T) {
-	voter := newProbeVoter()
-	for _, shard := range []uint32{1, 2, 1, 1} {
-		voter.log.Entries = append(voter.log.Entries, multiraft.Entry{Term: 5, Data: []byte("next")})
-		replies := voter.answer(&nodepb.LogProbeRequest{Probes: []*nodepb.LogProbe{{Shard: shard, BaseSequence: 1}}}).GetReplies()
-		require.Len(t, replies, 1)
-		require.Equal(t, shard, replies[0].GetShard())
-	}
-}

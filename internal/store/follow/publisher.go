@@ -132,11 +132,6 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 			p.failWaitersFrom(index, ErrNotReleased)
 		}
 	}
-	for subscriber := range p.subscriptions {
-		if !subscriber.acceptsUncommitted {
-			subscriber.notify()
-		}
-	}
 	p.release(now)
 }
 

@@ -13,10 +13,9 @@ const emptyLogReadDelay = 10 * time.Millisecond
 
 // subscription is one stream's position in one term of one shard.
 type subscription struct {
-	publisher          *Publisher
-	stream             *stream
-	holder             freshness.HolderID
-	acceptsUncommitted bool
+	publisher *Publisher
+	stream    *stream
+	holder    freshness.HolderID
 	// isDirty is set when appendMessages may have something to send.
 	isDirty atomic.Bool
 
@@ -40,7 +39,7 @@ type subscription struct {
 // subscribe starts updates after the gateway's last entry, which it acknowledges once it is verified.
 func (p *Publisher) subscribe(stream *stream, request *nodepb.Subscription) *subscription {
 	subscriber := &subscription{
-		publisher: p, stream: stream, holder: freshness.HolderID(request.GetHolderId()), acceptsUncommitted: request.GetAcceptsUncommitted(),
+		publisher: p, stream: stream, holder: freshness.HolderID(request.GetHolderId()),
 		sent: request.GetReceivedSequence(), unverifiedHash: request.GetReceivedHash(),
 	}
 	p.updateLeader(func(now time.Duration) {
@@ -160,7 +159,7 @@ func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	update := &nodepb.ShardUpdate{Shard: publisher.term.Shard, AfterSequence: s.sent, ThroughSequence: s.sent}
 	unsent := s.findUnsentChunk()
 	if unsent != nil {
-		unsent.fillUpdate(update, s.getLastSequence(), maxBytes)
+		unsent.fillUpdate(update, s.publisher.tail.last.Sequence, maxBytes)
 	}
 	s.sent = update.GetThroughSequence()
 	// A release is reported only with its hash, which the tail has unless the gateway or a lease holder is far behind.
@@ -174,18 +173,10 @@ func (s *subscription) buildUpdate(maxBytes int) *nodepb.ShardUpdate {
 	switch {
 	case s.sent == update.GetAfterSequence() && s.sentReleased.Sequence == previous.Sequence:
 		return nil
-	case s.sent < s.getLastSequence():
+	case s.sent < s.publisher.tail.last.Sequence:
 		s.notify()
 	}
 	return update
-}
-
-// getLastSequence returns the last entry that the gateway may receive.
-func (s *subscription) getLastSequence() uint64 {
-	if s.acceptsUncommitted {
-		return s.publisher.tail.last.Sequence
-	}
-	return s.publisher.committed
 }
 
 // findUnsentChunk returns the chunk with the entry after s.sent, or nil. If that entry is only in the log, it
@@ -198,7 +189,7 @@ func (s *subscription) findUnsentChunk() *chunk {
 		return s.backlog
 	}
 	s.backlog = nil
-	if s.sent >= s.getLastSequence() {
+	if s.sent >= s.publisher.tail.last.Sequence {
 		s.readLog = nil
 		return nil
 	}
