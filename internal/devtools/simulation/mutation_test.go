@@ -15,7 +15,8 @@ import (
 )
 
 // maxMutantSeedCount bounds the search. Any change of the code changes what a seed does, so a mutant has no fixed seed.
-const maxMutantSeedCount = 300
+// Each mutant needs faults with which at least one seed in 50 detects it. The search then fails by chance less than once in 10^8 runs.
+const maxMutantSeedCount = 1000
 
 // earlySeedCount seeds detect most mutants. The search for the others then uses every core, so that it does not run alone at the end.
 const earlySeedCount = 6

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"runtime"
 	"time"
 	_ "unsafe" // For go:linkname.
 
@@ -35,8 +36,18 @@ func Run(seed uint64, main func() (exitCode int)) {
 		time.Sleep(time.Until(startTime))
 		processes = []*Process{{machine: NewMachine("")}}
 		vfs.Default = mountTable{vfs.NewMem()}
+		go collectGarbageNearLimit()
 		os.Exit(main())
 	})
+}
+
+// collectGarbageNearLimit lets the rare long run finish. A collection reuses addresses, which can make the rest of a replay inexact.
+func collectGarbageNearLimit() {
+	for range time.Tick(time.Second) {
+		if heapBytes, limitBytes := measureHeap(); heapBytes > limitBytes/10*9 {
+			runtime.GC()
+		}
+	}
 }
 
 // GetElapsedTime returns the true time since the start of the run, whatever the clocks of the calling process show.
@@ -47,10 +58,12 @@ type Machine struct {
 	Address netip.Addr
 	Disk    *Disk
 
-	process     *Process
-	isOff       bool
-	clockOffset time.Duration
-	listeners   map[uint16]*listener
+	process *Process
+	// lastProcessIndex is that of the current or the previous process, or zero before the first.
+	lastProcessIndex uint32
+	isOff            bool
+	clockOffset      time.Duration
+	listeners        map[uint16]*listener
 	// connections are those of the current process or, while the machine is off, of the last one.
 	connections []*connection
 	links       map[*Machine]*Link
@@ -88,6 +101,9 @@ func (m *Machine) Start(main func()) {
 	started := &Process{index: uint32(len(processes)), machine: m}
 	processes, m.process, m.connections, m.isOff = append(processes, started), started, nil, false
 	stepProcessClock(started.index, int64(m.clockOffset))
+	// The time that a pause has lost stays lost. A node's runtime directory has times of the previous process's monotonic clock.
+	inheritMonotonicClock(started.index, m.lastProcessIndex)
+	m.lastProcessIndex = started.index
 	go func() {
 		setProcessIndex(started.index)
 		main()
@@ -171,6 +187,12 @@ func countMachine()
 
 //go:linkname stepProcessClock runtime.simulationStepClock
 func stepProcessClock(index uint32, step int64)
+
+//go:linkname inheritMonotonicClock runtime.simulationInheritMonotonicClock
+func inheritMonotonicClock(index, previousIndex uint32)
+
+//go:linkname measureHeap runtime.simulationMeasureHeap
+func measureHeap() (heapBytes, limitBytes uint64)
 
 //go:linkname pauseProcess runtime.simulationPause
 func pauseProcess(index uint32, stopsClocks bool)
