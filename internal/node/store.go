@@ -86,6 +86,9 @@ func (n *node) buildStoreOptions() store.Options {
 			SegmentSize:      int64(n.config.Raft.SegmentSize),
 
 			SnapshotBytesPerSecond: int64(n.config.Raft.SnapshotRate),
+			ListBootstrapVoters: func(group uint32) []uint64 {
+				return placement.ListBootstrapVoters(n.topology.Get(), group, n.self.StoreId)
+			},
 		},
 		IsTopologyRecent:   n.isTopologyRecent,
 		GetPeerReport:      n.getPeerReport,

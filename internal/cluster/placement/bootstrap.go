@@ -167,21 +167,29 @@ func (m *Manager) dialMembership(name string) (nodepb.MembershipServiceClient, e
 	return nodepb.NewMembershipServiceClient(connection), nil
 }
 
-// createInitialReplicas runs at every start, which resumes an interrupted bootstrap. An empty data
-// directory has a new store ID that no bootstrap list contains, so it creates nothing. The replicas of a
-// recovered group are left to package recovery.
+// ListBootstrapVoters returns the group's first voters if the store is one of them. An empty data directory has a new store ID that
+// no such list contains. The replicas of a recovered group are left to package recovery.
+func ListBootstrapVoters(current *nodepb.Topology, group uint32, storeID uint64) []uint64 {
+	groups := ListGroups(current)
+	if int(group) >= len(groups) || groups[group].GetEpoch() != 0 || !slices.Contains(groups[group].GetBootstrapStoreIds(), storeID) {
+		return nil
+	}
+	return groups[group].BootstrapStoreIds
+}
+
+// createInitialReplicas runs at every start, which resumes an interrupted bootstrap.
 func (m *Manager) createInitialReplicas(ctx context.Context) error {
-	host, storeID := m.options.Host, m.options.Self.StoreId
+	host, storeID, current := m.options.Host, m.options.Self.StoreId, m.options.Topology.Get()
 	var candidates []*multiraft.Replica
-	for index, placed := range ListGroups(m.options.Topology.Get()) {
-		group := uint32(index)
-		if placed.Epoch != 0 || !slices.Contains(placed.BootstrapStoreIds, storeID) || host.Replica(group) != nil {
+	for group := range uint32(len(ListGroups(current))) {
+		voters := ListBootstrapVoters(current, group, storeID)
+		if len(voters) == 0 || host.Replica(group) != nil {
 			continue
 		}
-		if err := host.Bootstrap(group, placed.BootstrapStoreIds); err != nil && ctx.Err() == nil {
+		if err := host.Bootstrap(group, voters); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("create replica: group=%d: %w", group, err)
 		}
-		if replica := host.Replica(group); replica != nil && placed.BootstrapStoreIds[0] == storeID {
+		if replica := host.Replica(group); replica != nil && voters[0] == storeID {
 			candidates = append(candidates, replica)
 		}
 	}

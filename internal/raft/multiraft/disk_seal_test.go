@@ -10,8 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/devtools/knownbug"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 )
 
 // shutDownInOrder is stop after SIGTERM.
@@ -116,6 +119,27 @@ func TestVoterThatHasRestartedCountsAsFailed(t *testing.T) {
 	c.stores[2].isIsolated.Store(false)
 	c.commit(testGroup, "restarted")
 	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.waitUntilAbleToSeal()
+	c.stores[1].stop()
+	sealed := c.stores[2].getReplica()
+	c.stores[2].shutDownInOrder()
+	require.NotZero(t, sealed.record.Seal.GetNonce())
+}
+
+// A partition has held back the last call of store 1's earlier process.
+func TestDelayedStopAnnouncementOfARestartedVoterPreventsNoSeal(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	delayed := &nodepb.DepositSealRequest{Header: c.stores[1].host.newHeader(2)}
+	c.stores[1].stop()
+	c.stores[1].start()
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.waitUntilAbleToSeal()
+	client, err := c.stores[1].host.dialPeer(2, transport.LaneControl)
+	require.NoError(t, err)
+	_, err = client.DepositSeal(t.Context(), delayed, grpc.WaitForReady(true))
+	require.NoError(t, err)
+	waitUntil(t, "store 1 counts as running", func() bool { return c.stores[2].host.getPeer(1).stopTime.Load() == nil })
 	c.waitUntilAbleToSeal()
 	c.stores[1].stop()
 	sealed := c.stores[2].getReplica()
@@ -247,6 +271,20 @@ func TestFirstIncarnationNeedsOneVoterAfterAMissedBootstrap(t *testing.T) {
 	c.stores[2].start()
 	require.NoError(t, c.stores[2].host.Bootstrap(testGroup, []uint64{1, 2, 3}))
 	require.Contains(t, c.waitForConvergence(testGroup, 2, 3), "first")
+}
+
+func TestLeaderContactBeforeTheBootstrapCallNeedsOneVoter(t *testing.T) {
+	t.Parallel()
+	c, voters := missBootstrap(t), []uint64{1, 2, 3}
+	c.configure = func(options *Options) { options.ListBootstrapVoters = func(uint32) []uint64 { return voters } }
+	leader, _ := c.waitForLeader(testGroup)
+	c.stores[4-leader.id].stop()
+	late := c.stores[2]
+	late.start()
+	late.host.contacts <- leaderContact{group: testGroup, term: leader.getReplica().Status().Term, leaderID: leader.id}
+	waitUntil(t, "the contact has created the replica", func() bool { return late.getReplica() != nil })
+	require.NoError(t, late.host.Bootstrap(testGroup, voters))
+	require.Contains(t, c.waitForConvergence(testGroup, 2, leader.id), "first")
 }
 
 func TestDiskFromBeforeTheBootstrapWaitsForEveryVoter(t *testing.T) {

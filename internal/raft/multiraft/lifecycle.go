@@ -117,7 +117,8 @@ func (h *Host) Bootstrap(group uint32, voters []uint64) error {
 	})
 }
 
-// runReplicaCreator creates an empty replica when a leader treats this store as a member.
+// runReplicaCreator creates a replica when a leader treats this store as a member. A first voter gets the replica of Bootstrap,
+// because an empty one would need every other voter for its verification.
 func (h *Host) runReplicaCreator() {
 	for {
 		select {
@@ -125,6 +126,9 @@ func (h *Host) runReplicaCreator() {
 			return
 		case contact := <-h.contacts:
 			// A failure has stopped the host.
+			if voters := h.options.ListBootstrapVoters(contact.group); len(voters) > 0 {
+				_ = h.Bootstrap(contact.group, voters)
+			}
 			_ = h.changeLifecycle("create replica", contact.group, func(log *raftlog.Group, record *nodepb.ReplicaRecord) error {
 				if h.Replica(contact.group) != nil {
 					return nil

@@ -66,6 +66,9 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
 	ValidateVoters func(group uint32, voters []uint64) error
+	// ListBootstrapVoters returns the voters with which Bootstrap is called for the group on this store, or nil if it is not.
+	// A leader's contact can precede that call. It must not block or call the host.
+	ListBootstrapVoters func(group uint32) []uint64
 	// ShareZone reports whether two stores' disks may be rolled back together. It must not block or call the host.
 	// By default each store is a zone of its own.
 	ShareZone func(firstID, secondID uint64) bool
@@ -139,6 +142,9 @@ func (o *Options) normalize() error {
 	}
 	if o.ShareZone == nil {
 		o.ShareZone = func(firstID, secondID uint64) bool { return firstID == secondID }
+	}
+	if o.ListBootstrapVoters == nil {
+		o.ListBootstrapVoters = func(uint32) []uint64 { return nil }
 	}
 	if o.ValidateVoters == nil {
 		o.ValidateVoters = func(uint32, []uint64) error { return nil }

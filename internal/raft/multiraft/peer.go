@@ -36,9 +36,9 @@ type peer struct {
 	incomingStreamCount atomic.Int32
 	// wasConnected is set if there was such a call at the last tick, or since.
 	wasConnected atomic.Bool
-	// stopTime is set from the peer's orderly stop until a call from its next process.
+	// stopTime is set from the peer's orderly stop until a call or health report from its next process.
 	stopTime atomic.Pointer[time.Time]
-	// processID is that of the peer's last call.
+	// processID is that of the peer's last call or health report.
 	processID atomic.Uint64
 	// pendingAcknowledgementCount counts the running log writes whose acknowledgement the peer waits for.
 	pendingAcknowledgementCount atomic.Int32

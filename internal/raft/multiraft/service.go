@@ -55,12 +55,17 @@ func (h *Host) checkHeader(ctx context.Context, header *nodepb.RaftHeader) error
 	if err := h.requireNoDuplicate(ctx, header); err != nil {
 		return err
 	}
-	// A restarted peer may resume with another voter's report, so any of its calls has to end its orderly stop.
-	if p := h.getPeer(header.FromStoreId); p.processID.Swap(header.ProcessId) != header.ProcessId {
+	h.recordProcess(h.getPeer(header.FromStoreId), header)
+	return h.recordHeader(header)
+}
+
+// recordProcess ends the orderly stop of a peer's other process. Any call does that, because a restarted peer may resume with another
+// voter's report. So does each health report, because the network can deliver the earlier process's last call after those calls.
+func (h *Host) recordProcess(p *peer, header *nodepb.RaftHeader) {
+	if p.processID.Swap(header.ProcessId) != header.ProcessId {
 		p.stopTime.Store(nil)
 		h.reconnectPeer(header.FromStoreId)
 	}
-	return h.recordHeader(header)
 }
 
 // recordHeader notes the incarnations in a header.
@@ -146,6 +151,7 @@ func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
 	if health := batch.Health; health != nil {
 		report := decodeHealth(health)
 		b.peer.health.Store(report)
+		b.host.recordProcess(b.peer, b.header)
 		b.host.recordContact(b.peer, &report.receiveTime)
 	}
 	for _, encoded := range batch.Messages {
