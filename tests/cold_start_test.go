@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -21,7 +22,8 @@ func TestStoresThatBootFromBackupsAcceptNoRevokedToken(t *testing.T) {
 			c.waitForArchive(subject.CommitTime)
 			require.NoError(t, c.Isolate("vault-a"))
 			require.NoError(t, c.Isolate("vault-b"))
-			restoreDisks := c.backUpDisks()
+			restoreDisks := c.backUpDisksWithoutWaiting()
+			c.reportEmptyCopies("vault-a", "vault-b")
 			c.waitUntilCopyHas("zone-c", c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
 			require.NoError(t, c.KillNodes(c.listGateways()...))
 			require.NoError(t, c.Heal())
@@ -40,7 +42,7 @@ func TestStoresThatBootFromBackupsAcceptNoRevokedToken(t *testing.T) {
 	}
 }
 
-// Without the vault, the wait of a restart ends after its timeout, so only the stored evidence stops the shard.
+// Without the vault, only the stored evidence tells the operator that the shard needs a recovery.
 func TestReportedForkOutlastsARestartWithoutTheVault(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)
@@ -58,4 +60,135 @@ func TestReportedForkOutlastsARestartWithoutTheVault(t *testing.T) {
 	c.startVaultNodes(c.listVaultNodes()...)
 	c.recoverFromFork()
 	c.requireInvalid(subject.Token, reasonRevoked)
+}
+
+// requireColdStartWait requires that the status names the missing vault, and that the token stays refused for longer than any copy
+// may take to report.
+func (c *testCluster) requireColdStartWait(store, secret string) {
+	c.t.Helper()
+	require.False(c.t, c.pollForCheckResult(store, secret, tessalyv1.CheckResult_CHECK_RESULT_VALID, 9*time.Second), "gateway=%s: the token is valid", store)
+	c.waitForProblem(store, "trust-disk --without-vault")
+}
+
+func (c *restoreCluster) rebootStores(names ...string) {
+	require.NoError(c.t, c.KillNodes(names...))
+	for _, name := range names {
+		require.NoError(c.t, c.ClearRuntimeDirectory(name))
+	}
+	c.startNodes(names...)
+	c.waitUntilListening(names...)
+}
+
+func TestBackupsWaitForAMajorityOfTheCopies(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	require.NoError(t, c.KillNodes("vault-a"))
+	restoreDisks := c.backUpDisks()
+	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.waitUntilCopyHas("zone-c", revocation.CommitTime)
+	require.NoError(t, c.KillNodes("vault-b", "vault-c"))
+	c.watchNeverValid(subject.Token)
+	restoreDisks()
+	c.startNodes("vault-a")
+	c.waitUntilVerified(c.listGateways()...)
+	c.requireColdStartWait("a1", subject.Token)
+	c.startNodes("vault-c")
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+}
+
+// c1 misses the revocation, and has the newest log once the others have returned to their backups.
+func TestLaggingVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	restored := []string{"a1", "b1"}
+	require.NoError(t, c.KillNodes(restored...))
+	require.NoError(t, errors.Join(c.SaveData("a1"), c.SaveData("b1")))
+	c.startNodes(restored...)
+	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	require.NoError(t, c.Isolate("c1"))
+	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
+	require.NoError(t, errors.Join(c.RestoreData("a1"), c.RestoreData("b1"), c.Heal()))
+	c.watchNeverValid(subject.Token)
+	c.rebootStores(restored...)
+	c.waitUntilVerified(restored...)
+	c.requireColdStartWait("a1", subject.Token)
+
+	// The marks now vouch for the backups.
+	require.NoError(t, c.KillNodes(restored...))
+	c.startNodes(restored...)
+	c.waitUntilNodesReport("trust-disk --without-vault", restored...)
+	c.startNodes(c.listVaultNodes()...)
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+}
+
+func TestPowerLossNeedsNoOperatorWithOneCopyDead(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	c.rebootStores(c.listGateways()...)
+	c.startNodes("vault-b", "vault-c")
+	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	c.requireValid(subject.Token)
+}
+
+func TestRestartsAndPausesNeedNoVault(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	for _, name := range c.listGateways() {
+		c.rebootStores(name)
+		require.NoError(t, c.WaitUntilReady(c.ctx, name))
+	}
+
+	require.NoError(t, c.KillNodes("a1", "b1"))
+	c.startNodes("b1")
+	require.NoError(t, c.WaitUntilReady(c.ctx, "b1"))
+	c.startNodes("a1")
+	require.NoError(t, c.WaitUntilReady(c.ctx, "a1"))
+
+	c.pauseForTimeGap("c1")
+	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	require.True(t, c.pollForCheckResult("c1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+}
+
+// pauseForTimeGap stops the processes for long enough that they cannot tell it from a snapshot of their memory.
+func (c *testCluster) pauseForTimeGap(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.PauseNode(name))
+	}
+	time.Sleep(4 * time.Second)
+	for _, name := range names {
+		require.NoError(c.t, c.ResumeNode(name))
+	}
+}
+
+func TestStoresWaitForTheVaultAfterAGapInTime(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.waitForArchive(subject.CommitTime)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	c.pauseForTimeGap(c.listGateways()...)
+	c.requireColdStartWait("a1", subject.Token)
+	c.startNodes(c.listVaultNodes()...)
+	require.True(t, c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+}
+
+func TestTrustDiskEndsAColdStartWithoutTheVault(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
+	c.rebootStores(c.listGateways()...)
+	c.waitUntilNodesReport("shards [0 1]: this store's checks wait until a majority", c.listGateways()...)
+	output, err := c.liveRunner.buildCommand("--yes", "cluster", "trust-disk").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "pass --without-vault")
+
+	require.Len(t, c.trustDisks(nil, "--without-vault").Shards, 2)
+	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	c.requireValid(subject.Token)
+	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.startVaultNodes(c.listVaultNodes()...)
+	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "vault", "epoch", "open").Run() })
+	c.waitForArchive(revocation.CommitTime)
 }

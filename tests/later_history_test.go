@@ -18,8 +18,8 @@ import (
 	"github.com/tessaly/registry/internal/provision"
 )
 
-// The two lost stores restart after the recovery. They reach the vault, which knows the later epoch, and no other store.
-func TestLostStoresRefuseOnceTheyReachTheVault(t *testing.T) {
+// The two lost stores restart after the recovery. They reach nobody, and then only the vault, which knows the later epoch.
+func TestLostStoresRefuseWithAndWithoutTheVault(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{NodesPerZone: 2, ShardCount: 1})
 	subject := c.createAccountWithToken(ledgerAccount)
 	c.waitForArchive(subject.CommitTime)
@@ -35,9 +35,11 @@ func TestLostStoresRefuseOnceTheyReachTheVault(t *testing.T) {
 	require.NoError(t, err)
 	c.waitForArchive(revocation.CommitTime)
 
-	require.NoError(t, c.KillNodes(remaining...))
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), remaining...)...))
 	c.startNodes(lost...)
 	c.waitUntilListening(lost...)
+	c.requireColdStartWait(lost[0], subject.Token)
+	c.startNodes(c.listVaultNodes()...)
 	c.waitUntilNodesReport(contradictedProblem, lost...)
 	c.requireNeverValid(lost[0], subject.Token)
 
@@ -50,7 +52,7 @@ func TestLostStoresRefuseOnceTheyReachTheVault(t *testing.T) {
 	_, err = c.openGatewayClient(lost[0]).Write(ctx, client.CreateAccount{Name: "abandoned"})
 	require.Error(t, err)
 
-	c.startNodes(remaining...)
+	c.startNodes(append(c.listVaultNodes(), remaining...)...)
 	c.waitUntilRevoked(subject.TokenID)
 }
 
@@ -127,15 +129,16 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 	}
 }
 
-// Without an observer, the stores see a restart during an outage of the vault, after which they must serve.
-func TestRolledBackStoresServeOnlyUntilTheVaultReturns(t *testing.T) {
+// The stores see exactly what they saw before the revocation, their marks included.
+func TestRolledBackStoresRefuseBeforeTheVaultReturns(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
-	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
+	subject := c.createAccountWithToken(ledgerAccount)
 	rollBack := c.saveStores()
 	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
 	rollBack()
-	require.True(t, c.pollForCheckResult("a1", other.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+	c.watchNeverValid(subject.Token)
+	c.requireColdStartWait("a1", subject.Token)
 	c.startVaultNodes(c.listVaultNodes()...)
 	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 	c.requireNeverValid("a1", subject.Token)
@@ -220,6 +223,16 @@ func TestIntactStoreSendsTheRevocationsThatARollbackLost(t *testing.T) {
 	c.requireInvalid(subject.Token, reasonRevoked)
 }
 
+func TestStoresThatResumeWithTheirMarksBesideARunningVaultNeverAnswer(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	subject := c.createAccountWithToken(ledgerAccount)
+	rollBack := c.saveStores()
+	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
+	c.watchNeverValid(subject.Token)
+	rollBack()
+	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
+}
+
 func TestVaultStopsTheChecksOfRolledBackStoresUntilARecovery(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	subject, other := c.createAccountWithToken(ledgerAccount), c.createAccountWithToken("other")
@@ -263,6 +276,7 @@ func TestRolledBackStoresWithATruncatedLogRaiseAForkAlarm(t *testing.T) {
 	}
 	require.NoError(t, c.StopNodes(c.listVaultNodes()...))
 	rollBack()
+	c.reportEmptyCopies(c.listVaultNodes()...)
 	// The margin covers the entries that the vault archived between its status and its stop.
 	for c.findFirstStoredSequence() < archivedSequence+50 {
 		c.commitWrite(client.UpdateAccount{Name: versionedAccount, Document: new(generateDocument(64 << 10))})

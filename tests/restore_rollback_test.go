@@ -8,18 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // backUpDisks restarts every store. restoreDisks boots them from that moment's disks, and does not wait for them.
 func (c *testCluster) backUpDisks() (restoreDisks func()) {
+	restoreDisks = c.backUpDisksWithoutWaiting()
+	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	return restoreDisks
+}
+
+func (c *testCluster) backUpDisksWithoutWaiting() (restoreDisks func()) {
 	stores := devcluster.ListNames(c.ListNodes(devcluster.RoleStore))
 	require.NoError(c.t, c.KillNodes(stores...))
 	for _, name := range stores {
 		require.NoError(c.t, c.SaveData(name))
 	}
 	c.startNodes(stores...)
-	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
 	return func() {
 		require.NoError(c.t, c.KillNodes(stores...))
 		for _, name := range stores {
@@ -29,11 +36,23 @@ func (c *testCluster) backUpDisks() (restoreDisks func()) {
 	}
 }
 
-// rollBackWithoutVault lets the wait of the cold start end before the vault reports the fork, so the stores take writes.
+// reportEmptyCopies ends the cold-start wait of a cluster with one shard, as the named vault nodes would if they had lost their disks.
+func (c *restoreCluster) reportEmptyCopies(names ...string) {
+	request := &nodepb.AcknowledgeArchiveRequest{Heads: map[uint32]*logentry.Position{0: {}}, CopyCount: uint32(len(c.listVaultNodes()))}
+	for _, name := range names {
+		c.callEveryFeed(name, func(feed nodepb.FeedServiceClient) error {
+			_, err := feed.AcknowledgeArchive(c.ctx, request)
+			return err
+		})
+	}
+	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+}
+
+// rollBackWithoutVault ends the wait of the cold start before the vault reports the fork, so the stores take writes.
 func (c *restoreCluster) rollBackWithoutVault(rollBack func()) {
 	require.NoError(c.t, c.StopNodes(c.listVaultNodes()...))
 	rollBack()
-	require.NoError(c.t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	c.reportEmptyCopies(c.listVaultNodes()...)
 	c.startVaultNodes(c.listVaultNodes()...)
 	c.waitUntilNodesReport(contradictedProblem, c.listGateways()...)
 }

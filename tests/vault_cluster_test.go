@@ -125,25 +125,30 @@ func (c *restoreCluster) waitForAlarm(alarmType string, isExpected bool) {
 	})
 }
 
-// findFirstStoredSequence returns the oldest entry of shard 0 that any store offers to the vault.
-func (c *restoreCluster) findFirstStoredSequence() uint64 {
-	vaultConfig, err := setup.LoadConfig(setup.Directory(c.Directory()).NodeConfigFile(c.listVaultNodes()[0]))
+// callEveryFeed repeats call on each store until it succeeds, with the certificate of the named vault node.
+func (c *restoreCluster) callEveryFeed(vaultNode string, call func(nodepb.FeedServiceClient) error) {
+	vaultConfig, err := setup.LoadConfig(setup.Directory(c.Directory()).NodeConfigFile(vaultNode))
 	require.NoError(c.t, err)
 	credentials, err := pki.Load(vaultConfig.TLS.Files())
 	require.NoError(c.t, err)
-	var sequences []uint64
 	for _, node := range c.ListNodes(devcluster.RoleStore) {
 		connection, err := transport.Dial(credentials, node.Name, func() (string, error) { return node.NodeAddress, nil })
 		require.NoError(c.t, err)
-		c.waitUntil(func() error {
-			description, err := nodepb.NewFeedServiceClient(connection).DescribeFeed(c.ctx, &nodepb.DescribeFeedRequest{})
-			if err == nil {
-				sequences = append(sequences, description.GetReplicas()[0].GetFirstSequence())
-			}
-			return err
-		})
+		c.waitUntil(func() error { return call(nodepb.NewFeedServiceClient(connection)) })
 		require.NoError(c.t, connection.Close())
 	}
+}
+
+// findFirstStoredSequence returns the oldest entry of shard 0 that any store offers to the vault.
+func (c *restoreCluster) findFirstStoredSequence() uint64 {
+	var sequences []uint64
+	c.callEveryFeed(c.listVaultNodes()[0], func(feed nodepb.FeedServiceClient) error {
+		description, err := feed.DescribeFeed(c.ctx, &nodepb.DescribeFeedRequest{})
+		if err == nil {
+			sequences = append(sequences, description.GetReplicas()[0].GetFirstSequence())
+		}
+		return err
+	})
 	return slices.Min(sequences)
 }
 

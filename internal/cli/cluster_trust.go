@@ -41,11 +41,15 @@ func newTrustDiskCommand(app *application) *cobra.Command {
 	request := new(tessalyv1.ForceVerificationRequest)
 	command := &cobra.Command{
 		Use:   "trust-disk [NAME]...",
-		Short: "End the wait of rebooted stores for a voter that is down",
+		Short: "End the wait of rebooted stores for a voter or a vault that is down",
 		Long: `After a reboot, a store votes only once enough other voters have confirmed that its disk is not an older copy. If they
 are down, this command continues each waiting shard from its newest reachable log, in a new epoch. It trusts the named
 stores, or all. A disk may be an older copy after all, so the shards are quarantined until the absent voters return without
 further writes, or until 'tessaly recovery accept'. Writes and revocations work meanwhile.
+
+After a restart of most voters, a shard also waits until a majority of the vault's copies has compared its history. With
+--without-vault, this command ends that wait. If every voter is reachable, there is then no quarantine, so use it only if you
+know that no disk is a backup, and that no recovery has left these machines out.
 
 First power off or reboot any machine from which a trusted disk was copied or moved.`,
 		Example: `  tessaly cluster trust-disk --dry-run
@@ -59,7 +63,7 @@ First power off or reboot any machine from which a trusted disk was copied or mo
 	}
 	command.Flags().BoolVar(&request.ValidateOnly, "dry-run", false, "print the plan, and change nothing")
 	command.Flags().BoolVar(&request.FromVault, "from-vault", false, "where the vault has more than the disks, wait for 'tessaly recovery approve' and use its state")
-	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although no vault copy has been compared with the disks")
+	command.Flags().BoolVar(&request.WithoutVault, "without-vault", false, "continue although too few vault copies have been compared with the disks")
 	command.Flags().BoolVar(&request.FormerHostsStopped, "former-hosts-stopped", false,
 		"continue with disks that were last verified on other machines, which you have powered off or rebooted")
 	addWitnessFlag(command, &request.WitnessStopped)
@@ -96,7 +100,8 @@ func runTrustDisk(ctx context.Context, app *application, connection grpc.ClientC
 		return app.printResult(result, result.printText)
 	}
 	if plan.VaultUnknown && len(plan.Shards) > 0 && !request.WithoutVault {
-		return errors.New("no vault copy has reported to these stores, so an older disk could go unnoticed; nothing changed. Start a copy, or pass --without-vault")
+		return errors.New("too few vault copies have compared their history with these stores', so an older disk could go unnoticed; nothing changed. " +
+			"Start the copies, or pass --without-vault")
 	}
 	if err := app.confirm(ctx, "%sAny machine that a disk was copied from must be powered off or rebooted. "+
 		"Start a new epoch, in quarantine, for %d shards, of which %d are known to lack writes?",
@@ -167,7 +172,7 @@ func (o trustDiskOutput) printText(output io.Writer) {
 	}))
 	fields := []field{{"unreachable", formatList(o.UnreachableNodes)}}
 	if o.VaultUnknown {
-		fields = append(fields, field{"warning", "the vault is unreachable, and was not compared with the disks"})
+		fields = append(fields, field{"warning", "too few vault copies were compared with the disks"})
 	}
 	for _, problem := range o.Problems {
 		fields = append(fields, field{"stays down", problem})

@@ -3,8 +3,6 @@ package node
 import (
 	"fmt"
 	"slices"
-
-	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // isTopologyRecent is peers.Monitor.IsTopologyRecent, except that a store which has just started, and does not reach every
@@ -23,15 +21,6 @@ func (n *node) reachesEveryStore() bool {
 	return true
 }
 
-// getPeerReport is store.Options.GetPeerReport.
-func (n *node) getPeerReport(storeID uint64) *nodepb.ProbeResponse {
-	peer, _ := n.topology.NodeByStoreID(storeID)
-	if report := n.monitor.Peers()[peer.GetName()].Report; report.GetNode().GetStoreId() == storeID {
-		return report
-	}
-	return nil
-}
-
 // listHistoryProblems names the shards that wait after a cold start or are contradicted, and the abandoned replicas that are not merged.
 func (n *node) listHistoryProblems() (problems []string) {
 	var shards []uint32
@@ -46,10 +35,7 @@ func (n *node) listHistoryProblems() (problems []string) {
 			slices.Compact(shards), slices.Compact(observers)))
 	}
 	if n.store != nil {
-		if overdue := slices.DeleteFunc(n.store.ListOverdueColdStarts(), n.topology.IsContradicted); len(overdue) > 0 {
-			problems = append(problems, fmt.Sprintf(
-				"shards %v: checks wait until the replicas are known to have every archived write; see 'Cold start' in the runbook", overdue))
-		}
+		problems = append(problems, n.listColdStartProblems(minReportedWaitAge)...)
 	}
 	if err := n.recovery.CheckMerged(); err != nil {
 		problems = append(problems, fmt.Sprintf("a shard may lack the revocations of an abandoned replica: %v", err))

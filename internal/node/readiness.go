@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tessaly/registry/internal/cluster/placement"
@@ -51,7 +52,8 @@ func (n *node) listGatewayProblems() []string {
 }
 
 // listReadinessProblems gives the answer of /readyz, which is for rolling restarts. It also waits until the store votes in
-// all of its groups, but only once: a later fault of one shard or peer must not make every node unready.
+// all of its groups and has ended its cold-start waits, but only once: a later fault of one shard or peer must not make every
+// node unready.
 func (n *node) listReadinessProblems() []string {
 	problems := n.listServingProblems()
 	if len(problems) > 0 || n.store == nil || n.hasVotedInAllGroups.Load() {
@@ -59,7 +61,7 @@ func (n *node) listReadinessProblems() []string {
 	}
 	replicas := n.classifyReplicas()
 	replicas.leaderless = nil
-	if problems = append(n.listDiskProblems(), n.listReplicaProblems(replicas)...); len(problems) == 0 {
+	if problems = slices.Concat(n.listDiskProblems(), n.listReplicaProblems(replicas), n.listColdStartProblems(0)); len(problems) == 0 {
 		n.hasVotedInAllGroups.Store(true)
 	}
 	return problems

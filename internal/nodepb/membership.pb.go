@@ -8,6 +8,7 @@ package nodepb
 
 import (
 	v1 "github.com/tessaly/registry/api/tessaly/v1"
+	logentry "github.com/tessaly/registry/internal/core/logentry"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -30,6 +31,8 @@ type ProbeRequest struct {
 	DescribeBacklogs bool `protobuf:"varint,2,opt,name=describe_backlogs,json=describeBacklogs,proto3" json:"describe_backlogs,omitempty"`
 	// Requests ProbeResponse.space, which may take disk reads.
 	DescribeSpace bool `protobuf:"varint,40,opt,name=describe_space,json=describeSpace,proto3" json:"describe_space,omitempty"`
+	// Requests ComparedShards.positions.
+	DescribePositions bool `protobuf:"varint,50,opt,name=describe_positions,json=describePositions,proto3" json:"describe_positions,omitempty"`
 	// Those that are not provisional.
 	Contradictions []*Contradiction `protobuf:"bytes,10,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -83,6 +86,13 @@ func (x *ProbeRequest) GetDescribeBacklogs() bool {
 func (x *ProbeRequest) GetDescribeSpace() bool {
 	if x != nil {
 		return x.DescribeSpace
+	}
+	return false
+}
+
+func (x *ProbeRequest) GetDescribePositions() bool {
+	if x != nil {
+		return x.DescribePositions
 	}
 	return false
 }
@@ -297,11 +307,13 @@ func (x *ProbeResponse) GetComparedShards() *ComparedShards {
 	return nil
 }
 
-// ComparedShards lists the replicas of one store process whose hold after a cold start has ended.
+// ComparedShards lists the replicas of one store process whose cold-start wait has ended.
 type ComparedShards struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Shards      []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The committed position of each, if requested. A store of format level 5 omits them.
+	Positions     map[uint32]*logentry.Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +358,13 @@ func (x *ComparedShards) GetIncarnation() uint64 {
 func (x *ComparedShards) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ComparedShards) GetPositions() map[uint32]*logentry.Position {
+	if x != nil {
+		return x.Positions
 	}
 	return nil
 }
@@ -735,11 +754,12 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\x1einternal/nodepb/topology.proto\"\xd5\x01\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\"internal/core/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x84\x02\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12%\n" +
-	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12F\n" +
+	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12-\n" +
+	"\x12describe_positions\x182 \x01(\bR\x11describePositions\x12F\n" +
 	"\x0econtradictions\x18\n" +
 	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xe0\a\n" +
 	"\rProbeResponse\x12)\n" +
@@ -770,10 +790,14 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x0fcompared_shards\x182 \x01(\v2\x1f.tessaly.node.v1.ComparedShardsR\x0ecomparedShards\x1a\\\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tessaly.node.v1.ArchiveBacklogR\x05value:\x028\x01\"\xf5\x01\n" +
 	"\x0eComparedShards\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xc2\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12L\n" +
+	"\tpositions\x18\x03 \x03(\v2..tessaly.node.v1.ComparedShards.PositionsEntryR\tpositions\x1a[\n" +
+	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x05value:\x028\x01\"\xc2\x01\n" +
 	"\n" +
 	"StoreSpace\x12\x1f\n" +
 	"\vspare_bytes\x18\x01 \x01(\x03R\n" +
@@ -826,7 +850,7 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_membership_proto_rawDescData
 }
 
-var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*ProbeRequest)(nil),               // 0: tessaly.node.v1.ProbeRequest
 	(*ProbeResponse)(nil),              // 1: tessaly.node.v1.ProbeResponse
@@ -837,46 +861,50 @@ var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*TopologyChange)(nil),             // 6: tessaly.node.v1.TopologyChange
 	(*MetadataEntry)(nil),              // 7: tessaly.node.v1.MetadataEntry
 	nil,                                // 8: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	nil,                                // 9: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	(*Contradiction)(nil),              // 10: tessaly.node.v1.Contradiction
-	(*Node)(nil),                       // 11: tessaly.node.v1.Node
-	(*Topology)(nil),                   // 12: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),        // 13: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),       // 14: tessaly.v1.RemoveNodeRequest
-	(*v1.SetVotersPerZoneRequest)(nil), // 15: tessaly.v1.SetVotersPerZoneRequest
-	(*v1.GetNodeStatusRequest)(nil),    // 16: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),              // 17: tessaly.v1.NodeStatus
+	nil,                                // 9: tessaly.node.v1.ComparedShards.PositionsEntry
+	nil,                                // 10: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	(*Contradiction)(nil),              // 11: tessaly.node.v1.Contradiction
+	(*Node)(nil),                       // 12: tessaly.node.v1.Node
+	(*Topology)(nil),                   // 13: tessaly.node.v1.Topology
+	(*v1.DrainNodeRequest)(nil),        // 14: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),       // 15: tessaly.v1.RemoveNodeRequest
+	(*v1.SetVotersPerZoneRequest)(nil), // 16: tessaly.v1.SetVotersPerZoneRequest
+	(*logentry.Position)(nil),          // 17: tessaly.logentry.v1.Position
+	(*v1.GetNodeStatusRequest)(nil),    // 18: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 19: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	10, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
-	11, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	12, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	11, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	12, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	13, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
 	5,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
 	8,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
 	3,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
-	10, // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	11, // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
 	2,  // 7: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
-	9,  // 8: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	11, // 9: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	11, // 10: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	13, // 11: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	14, // 12: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	15, // 13: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
-	12, // 14: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 15: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	0,  // 16: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	12, // 17: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	6,  // 18: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	16, // 19: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 20: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	12, // 21: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	12, // 22: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	17, // 23: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 8: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
+	10, // 9: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	12, // 10: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	12, // 11: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	14, // 12: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	15, // 13: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	16, // 14: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
+	13, // 15: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 16: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	17, // 17: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 18: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	13, // 19: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	6,  // 20: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	18, // 21: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 22: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	13, // 23: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	13, // 24: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	19, // 25: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -898,7 +926,7 @@ func file_internal_nodepb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_membership_proto_rawDesc), len(file_internal_nodepb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -470,12 +470,14 @@ func (x *RaftEntry) GetData() []byte {
 
 // ConfirmationRequest asks whether the receiver's term in groups[i] is at most terms[i].
 type ConfirmationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
-	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	Terms         []uint64               `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Round  uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	Groups []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Terms  []uint64               `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// The indexes in groups, ascending, whose outcome proves no freshness. A replica in its cold-start wait confirms only those.
+	ComparisonIndexes []uint32 `protobuf:"varint,4,rep,packed,name=comparison_indexes,json=comparisonIndexes,proto3" json:"comparison_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfirmationRequest) Reset() {
@@ -525,6 +527,13 @@ func (x *ConfirmationRequest) GetGroups() []uint32 {
 func (x *ConfirmationRequest) GetTerms() []uint64 {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *ConfirmationRequest) GetComparisonIndexes() []uint32 {
+	if x != nil {
+		return x.ComparisonIndexes
 	}
 	return nil
 }
@@ -1676,8 +1685,10 @@ type ReplicaRecord struct {
 	SentWitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,14,rep,name=sent_witness_limits,json=sentWitnessLimits,proto3" json:"sent_witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In the same record: each peer's latest limit.
 	ReceivedWitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,15,rep,name=received_witness_limits,json=receivedWitnessLimits,proto3" json:"received_witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The replica's cold-start wait has ended, and it has since resumed only by a mark or a seal.
+	Compared      bool `protobuf:"varint,30,opt,name=compared,proto3" json:"compared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -1815,6 +1826,13 @@ func (x *ReplicaRecord) GetReceivedWitnessLimits() map[uint64]*WitnessLimit {
 	return nil
 }
 
+func (x *ReplicaRecord) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
+}
+
 // Seal is a disk format. A replica with one does not resume without a report of the witness.
 type Seal struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1928,11 +1946,12 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"Y\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x88\x01\n" +
 	"\x13ConfirmationRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
-	"\x05terms\x18\x03 \x03(\x04R\x05terms\"J\n" +
+	"\x05terms\x18\x03 \x03(\x04R\x05terms\x12-\n" +
+	"\x12comparison_indexes\x18\x04 \x03(\rR\x11comparisonIndexes\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xb5\x03\n" +
@@ -2028,7 +2047,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +
 	"\x05joint\x18\x03 \x01(\bR\x05joint\x12,\n" +
 	"\x12incoming_store_ids\x18\x04 \x03(\x06R\x10incomingStoreIds\x12,\n" +
-	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\xf3\b\n" +
+	"\x12outgoing_store_ids\x18\x05 \x03(\x06R\x10outgoingStoreIds\"\x8f\t\n" +
 	"\rReplicaRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\tlifecycle\x18\x02 \x01(\x0e2!.tessaly.node.v1.ReplicaLifecycleR\tlifecycle\x12)\n" +
@@ -2048,7 +2067,8 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x11first_incarnation\x18\f \x01(\x06R\x10firstIncarnation\x12)\n" +
 	"\x04seal\x18\r \x01(\v2\x15.tessaly.node.v1.SealR\x04seal\x12e\n" +
 	"\x13sent_witness_limits\x18\x0e \x03(\v25.tessaly.node.v1.ReplicaRecord.SentWitnessLimitsEntryR\x11sentWitnessLimits\x12q\n" +
-	"\x17received_witness_limits\x18\x0f \x03(\v29.tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntryR\x15receivedWitnessLimits\x1a?\n" +
+	"\x17received_witness_limits\x18\x0f \x03(\v29.tessaly.node.v1.ReplicaRecord.ReceivedWitnessLimitsEntryR\x15receivedWitnessLimits\x12\x1a\n" +
+	"\bcompared\x18\x1e \x01(\bR\bcompared\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1ac\n" +

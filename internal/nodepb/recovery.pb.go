@@ -70,9 +70,11 @@ type InspectGroupsResponse struct {
 	// The shards of which the store has a replica of an earlier epoch whose revocations it has not sent, with the reason.
 	UnmergedShards map[uint32]string `protobuf:"bytes,8,rep,name=unmerged_shards,json=unmergedShards,proto3" json:"unmerged_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host name with which the store's disk was last verified, if the store has another now.
-	FormerHost    string `protobuf:"bytes,20,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerHost string `protobuf:"bytes,20,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
+	// The groups whose verified replica is in a cold-start wait that may not end by itself.
+	UnprovenGroups []uint32 `protobuf:"varint,30,rep,packed,name=unproven_groups,json=unprovenGroups,proto3" json:"unproven_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InspectGroupsResponse) Reset() {
@@ -159,6 +161,13 @@ func (x *InspectGroupsResponse) GetFormerHost() string {
 		return x.FormerHost
 	}
 	return ""
+}
+
+func (x *InspectGroupsResponse) GetUnprovenGroups() []uint32 {
+	if x != nil {
+		return x.UnprovenGroups
+	}
+	return nil
 }
 
 // WitnessedPosition is a committed position that a process outside the shard's Raft group has seen.
@@ -1369,7 +1378,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xb1\x05\n" +
+	"\x14InspectGroupsRequest\"\xda\x05\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
@@ -1379,7 +1388,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x0fvault_positions\x18\x06 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x0evaultPositions\x12c\n" +
 	"\x0funmerged_shards\x18\b \x03(\v2:.tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntryR\x0eunmergedShards\x12\x1f\n" +
 	"\vformer_host\x18\x14 \x01(\tR\n" +
-	"formerHost\x1a^\n" +
+	"formerHost\x12'\n" +
+	"\x0funproven_groups\x18\x1e \x03(\rR\x0eunprovenGroups\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +

@@ -69,6 +69,10 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 				if registry.CheckWriteDelay(environment.CommitTime+int64(environment.ClockUncertainty), request.GetArrivalTime()) != nil {
 					return registry.Outcome{}, status.Errorf(codes.Unavailable, "the write has arrival_time=%d, over %s ahead of the clocks", request.GetArrivalTime(), registry.MaxWriteDelay)
 				}
+				// A write to a history that turns out to be abandoned would be lost.
+				if err := s.checkColdStartEnded(request.GetShard()); err != nil {
+					return registry.Outcome{}, err
+				}
 				// The token's revocation may be among the writes that the shard lacks.
 				if slices.ContainsFunc(part.GetOperations(), func(operation *tessalyv1.Operation) bool { return operation.GetRotateToken() != nil }) {
 					if err := s.checkHistoryComplete(request.GetShard()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -54,6 +56,8 @@ type testCluster struct {
 	pinnedLeader   atomic.Pointer[testNode]
 	isTransferring atomic.Bool
 	shardCount     uint32
+	// hasColdStarts is set if configure supplies Options.GetPeerReport. Otherwise no replica needs a vault to serve.
+	hasColdStarts atomic.Bool
 
 	// mutex guards links and each node's id, listener and isIsolated.
 	mutex sync.Mutex
@@ -108,6 +112,7 @@ func startShardedCluster(t testing.TB, shardCount uint32, configure func(*Option
 		for shard := range shardCount {
 			require.NoError(t, node.store.Host().Bootstrap(GetGroup(shard), voters))
 		}
+		node.skipColdStartWaits()
 	}
 	// Two voters can elect a leader while the third still needs replies from both, so a fault must wait for it.
 	for _, node := range cluster.nodes {
@@ -212,7 +217,27 @@ func (n *testNode) buildOptions() Options {
 	if n.cluster.configure != nil {
 		n.cluster.configure(&options)
 	}
+	if n.cluster.hasColdStarts.Store(options.GetPeerReport != nil); options.GetPeerReport == nil {
+		options.GetPeerReport = reportEveryWaitEnded
+	}
 	return options
+}
+
+func reportEveryWaitEnded(uint64) (*nodepb.ProbeResponse, time.Duration) {
+	compared := &nodepb.ComparedShards{Incarnation: math.MaxUint64}
+	for shard := range uint32(token.MaxShardCount) {
+		compared.Shards = append(compared.Shards, shard)
+	}
+	return &nodepb.ProbeResponse{ComparedShards: compared}, math.MaxInt64
+}
+
+// skipColdStartWaits keeps a test's first write from racing with the end of the wait.
+func (n *testNode) skipColdStartWaits() {
+	for _, r := range n.store.listReplicas() {
+		if !n.cluster.hasColdStarts.Load() {
+			r.coldStartWait.Store(nil)
+		}
+	}
 }
 
 func (n *testNode) waitForLogDisk(operation errorfs.Op) error {
@@ -246,6 +271,7 @@ func (n *testNode) start() {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	n.store, n.id, n.listener = store, store.ID(), listener
+	n.skipColdStartWaits()
 	n.stopRun = func() {
 		cancel()
 		runErr := <-results

@@ -38,6 +38,8 @@ type copyReport struct {
 	heads       map[uint32]*logentry.Position
 	// isInOtherEpoch is keyed like heads.
 	isInOtherEpoch map[uint32]bool
+	// awaitedReportCounts is keyed like heads, and set by expireHeads.
+	awaitedReportCounts map[uint32]int
 	// copyCount is zero if the copy has not said how many there are.
 	copyCount int
 }
@@ -59,24 +61,39 @@ func (c *copyReports) recordContact(name string, now time.Duration, request *nod
 		// The decoded hash aliases the request.
 		report.heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
 		report.isInOtherEpoch[shard] = slices.Contains(request.GetOtherEpochShards(), shard)
+		if report.awaitedReportCounts[shard] > 0 {
+			report.awaitedReportCounts[shard]--
+		}
+	}
+}
+
+// expireHeads makes listHeads ignore each head until it has been reported twice more. The next report may have been in transit.
+func (c *copyReports) expireHeads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, report := range c.reports {
+		report.awaitedReportCounts = map[uint32]int{}
+		for shard := range report.heads {
+			report.awaitedReportCounts[shard] = 2
+		}
 	}
 }
 
 // listHeads returns the head of each copy that has reported the shard to this process, or nil for one in another epoch.
-// isEveryCopy is false unless each of them confirms that no copy is left out.
-func (c *copyReports) listHeads(shard uint32) (heads []*logentry.Position, isEveryCopy bool) {
+// copyCount is the highest number of copies that one of them knows of, and at least 1.
+func (c *copyReports) listHeads(shard uint32) (heads []*logentry.Position, copyCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	expectedCount := 1
+	copyCount = 1
 	for _, report := range c.reports {
-		if head, isReported := report.heads[shard]; isReported {
+		if head, isReported := report.heads[shard]; isReported && report.awaitedReportCounts[shard] == 0 {
 			if report.isInOtherEpoch[shard] {
 				head = nil
 			}
-			heads, expectedCount = append(heads, head), max(expectedCount, cmp.Or(report.copyCount, math.MaxInt))
+			heads, copyCount = append(heads, head), max(copyCount, cmp.Or(report.copyCount, math.MaxInt))
 		}
 	}
-	return heads, len(heads) >= expectedCount
+	return heads, copyCount
 }
 
 // HasAwaitedVault is true for good once a vault node has compared its history with this store's, isUnneeded has held, or

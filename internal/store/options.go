@@ -48,8 +48,9 @@ type Options struct {
 
 	// IsTopologyRecent is peers.Monitor.IsTopologyRecent. While it is false, no leader grants or accepts a write.
 	IsTopologyRecent func() bool
-	// GetPeerReport returns the response to the last probe of a store, or nil if that probe failed.
-	GetPeerReport func(storeID uint64) *nodepb.ProbeResponse
+	// GetPeerReport returns the response to the last probe of a store, or nil if that probe failed, and the monotonic time at
+	// which it was sent. A probe that is sent while Store.HasColdStartWait holds must request the positions.
+	GetPeerReport func(storeID uint64) (*nodepb.ProbeResponse, time.Duration)
 
 	Limits registry.Limits
 	// Lease configures the leases that the store grants. The zero value grants none.
@@ -106,7 +107,7 @@ func (o *Options) normalize() error {
 		o.MajorityTime = clock.NewMajority(o.Clock)
 	}
 	if o.GetPeerReport == nil {
-		o.GetPeerReport = func(uint64) *nodepb.ProbeResponse { return nil }
+		o.GetPeerReport = func(uint64) (*nodepb.ProbeResponse, time.Duration) { return nil, 0 }
 	}
 	if o.IsTopologyRecent == nil {
 		o.IsTopologyRecent = func() bool { return true }

@@ -3,92 +3,185 @@ package store
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
 )
 
-// Voters that all start from backups verify each other, and only the vault knows what they lack. So a replica starts in a cold-start wait,
-// during which it takes part in Raft but answers no probe, grant request, read or rotation (rule 18). The wait is the state
-// of a process, so neither an election nor a restart ends it. See journal/cold-start-hold.md.
+// Voters that all start from backups verify each other, and so do voters that a recovery has left out. Only the vault, or a voter
+// that has kept running, knows what they lack. So a replica starts in a cold-start wait, during which it takes part in Raft but
+// counts toward no proof of freshness (rule 18). No timeout ends the wait. See journal/cold-start-hold.md.
 
-const (
-	// absentVaultTimeout ends a wait if no vault copy has reported the shard.
-	absentVaultTimeout    = 5 * time.Second
-	coldStartPollInterval = 20 * time.Millisecond
-)
+const coldStartPollInterval = 20 * time.Millisecond
+
+// coldStartWait is one wait of one replica. Only the goroutine of runColdStartWait uses the fields that are not atomic.
+type coldStartWait struct {
+	// startTime is on the monotonic clock. Earlier probes do not count.
+	startTime time.Duration
+	// isAfterGap voids the mark, which may have been restored with the memory.
+	isAfterGap bool
+	// voterPositions has the first committed position that each other voter has reported with its own wait ended. Later ones
+	// are ignored, because a follower of a busy shard may always lack the newest.
+	voterPositions map[uint64]*logentry.Position
+	// foundedEpoch is the epoch whose first state the replica has awaited as one of its first voters, or zero.
+	foundedEpoch uint64
+	// reason is the WaitReason of the last evaluation.
+	reason atomic.Int32
+}
 
 // isInColdStartWait reports whether the store's replica of the shard is in its wait, or absent.
 func (s *Store) isInColdStartWait(shard uint32) bool {
 	found := s.getReplica(shard)
-	return found == nil || found.isInColdStartWait.Load()
+	return found == nil || found.isInColdStartWait()
+}
+
+func (r *replica) isInColdStartWait() bool {
+	// In this order, the end of a gap is not seen before the wait that it has started.
+	return r.store.hasTimeGap() || r.coldStartWait.Load() != nil
+}
+
+// hideTermDuringWait keeps the store from confirming a leader to its gateway, because that leader may only have lagged.
+func (s *Store) hideTermDuringWait(shard uint32, term uint64) uint64 {
+	if s.isInColdStartWait(shard) {
+		return 0
+	}
+	return term
+}
+
+// checkColdStartEnded returns UNAVAILABLE while the replica is in its wait.
+func (s *Store) checkColdStartEnded(shard uint32) error {
+	if s.isInColdStartWait(shard) {
+		return status.Errorf(codes.Unavailable, "shard=%d has no replica on this store that was compared with the vault", shard)
+	}
+	return nil
 }
 
 // checkHistoryComplete returns UNAVAILABLE while the replica may lack revocations that a vault copy or a gateway has.
 func (s *Store) checkHistoryComplete(shard uint32) error {
 	if s.options.Topology.IsContradicted(shard) {
 		return status.Errorf(codes.Unavailable, "shard=%d lacks committed writes; see 'tessaly cluster status'", shard)
-	} else if s.isInColdStartWait(shard) {
-		return status.Errorf(codes.Unavailable, "shard=%d has no replica on this store that was compared with the vault", shard)
 	}
-	return nil
+	return s.checkColdStartEnded(shard)
 }
 
-// startColdStartWait makes a new replica wait, unless the cluster has no vault. The replica must be registered with the store.
-func (r *replica) startColdStartWait() {
+// startColdStartWait replaces the replica's wait, if any, unless the cluster has no vault. The replica must be registered with
+// the store.
+func (r *replica) startColdStartWait(isAfterGap bool) {
 	if r.store.options.ArchiveCopyCount == 0 {
 		return
 	}
-	r.isInColdStartWait.Store(true)
-	go func() {
-		// Intervals are counted, because no copy can report while this process is paused.
-		for waited := time.Duration(0); r.store.waitForInterval(coldStartPollInterval) && r.isInColdStartWait.Load() && r.store.getReplica(r.shard) == r; {
-			if !r.canServe() {
-				continue
-			}
-			if waited += coldStartPollInterval; r.mayEndColdStartWait(waited) {
-				r.isInColdStartWait.Store(false)
-			}
-			r.isColdStartOverdue.Store(waited > absentVaultTimeout)
+	wait := &coldStartWait{startTime: r.store.options.Clock.Monotonic(), isAfterGap: isAfterGap, voterPositions: map[uint64]*logentry.Position{}}
+	r.recordFoundedEpoch(wait)
+	r.coldStartWait.Store(wait)
+	r.store.changeCounts[r.shard].Add(1)
+	go r.runColdStartWait(wait)
+}
+
+func (r *replica) runColdStartWait(wait *coldStartWait) {
+	for r.store.waitForInterval(coldStartPollInterval) && r.coldStartWait.Load() == wait && r.store.getReplica(r.shard) == r {
+		if wait.isAfterGap {
+			r.raft.SetCompared(false)
 		}
-	}()
+		r.recordFoundedEpoch(wait)
+		reason := r.findWaitReason(wait)
+		if wait.reason.Store(int32(reason)); reason == waitEnded && r.coldStartWait.CompareAndSwap(wait, nil) {
+			r.raft.SetCompared(true)
+		}
+	}
 }
 
-// mayEndColdStartWait takes the time since the replica was verified.
-func (r *replica) mayEndColdStartWait(waited time.Duration) bool {
+// recordFoundedEpoch exempts the first voters of an epoch, whose history an operator has just chosen.
+func (r *replica) recordFoundedEpoch(wait *coldStartWait) {
+	shards := r.store.options.Topology.Get().GetShards()
+	if int(r.shard) >= len(shards) {
+		return
+	}
+	placed := shards[r.shard]
+	if placed.GetRecovery() != nil && slices.Contains(placed.GetBootstrapStoreIds(), r.store.id) && r.committed.Load().GetIndex() <= placed.GetEpoch() {
+		wait.foundedEpoch = placed.GetEpoch()
+	}
+}
+
+// findWaitReason returns waitEnded once the replica has proved its history.
+func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
+	if !r.canServe() {
+		return waitForVerification
+	}
+	reason := waitEnded
+	isFounder := wait.foundedEpoch != 0 && wait.foundedEpoch == r.store.options.Topology.GetShardEpoch(r.shard)
+	if isNewHistory := isFounder || !wait.isAfterGap && r.raft.HasStartedEmpty(); !isNewHistory {
+		reason = r.compareHistory(wait)
+	}
+	// This is read last, because the report that completes the comparison may have brought a contradiction too.
 	if r.store.options.Topology.IsContradicted(r.shard) {
-		return false
+		return waitForRecovery
 	}
-	isCompared := slices.ContainsFunc(r.raft.Status().Configuration.Voters, r.hasVoterEndedWait) || r.hasVaultCompared(waited)
-	// A report that has just arrived may have brought a contradiction too.
-	return isCompared && !r.store.options.Topology.IsContradicted(r.shard)
+	return reason
 }
 
-// hasVoterEndedWait ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
-func (r *replica) hasVoterEndedWait(storeID uint64) bool {
-	report := r.store.options.GetPeerReport(storeID)
-	// The previous release has no cold-start wait, and a rolling upgrade is no cold start.
-	if report != nil && report.GetNode().GetFormatLevel() < logentry.FormatLevel {
-		return true
+func (r *replica) compareHistory(wait *coldStartWait) WaitReason {
+	configuration := r.raft.Status().Configuration
+	for _, storeID := range slices.Concat(configuration.Voters, configuration.OutgoingVoters) {
+		r.recordVoterPosition(wait, storeID)
 	}
+	if !r.includesPositions(slices.Collect(maps.Values(wait.voterPositions))) {
+		return WaitForVoterEntries
+	}
+	// A mark or seal proves the disk current, but not the epoch: machines that a recovery has left out have theirs too.
+	isResumed := r.raft.IsCompared() && len(wait.voterPositions) > 0
+	if isResumed || wait.intersectsEveryQuorum(configuration.Voters) && wait.intersectsEveryQuorum(configuration.OutgoingVoters) {
+		return waitEnded
+	}
+	return r.compareWithVault()
+}
+
+// recordVoterPosition ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
+func (r *replica) recordVoterPosition(wait *coldStartWait, storeID uint64) {
+	if _, isRecorded := wait.voterPositions[storeID]; isRecorded || storeID == r.store.id {
+		return
+	}
+	report, probeTime := r.store.options.GetPeerReport(storeID)
 	compared := report.GetComparedShards()
-	return slices.Contains(compared.GetShards(), r.shard) && compared.GetIncarnation() >= r.store.GetIncarnation(storeID)
+	if probeTime > wait.startTime && slices.Contains(compared.GetShards(), r.shard) && compared.GetIncarnation() >= r.store.GetIncarnation(storeID) {
+		wait.voterPositions[storeID] = compared.GetPositions()[r.shard]
+	}
 }
 
-// hasVaultCompared reports whether the replica has the head of every copy that has reported, and the others had time to report.
-func (r *replica) hasVaultCompared(waited time.Duration) bool {
-	heads, isEveryCopy := r.store.copyReports.listHeads(r.shard)
-	if len(heads) == 0 {
-		return waited >= absentVaultTimeout
+// intersectsEveryQuorum reports whether every write that voters have committed is on one that has reported its position.
+func (w *coldStartWait) intersectsEveryQuorum(voters []uint64) bool {
+	return len(voters) == 0 || !multiraft.Configuration{Voters: voters}.HasQuorum(func(storeID uint64) bool {
+		_, isRecorded := w.voterPositions[storeID]
+		return !isRecorded
+	})
+}
+
+// compareWithVault needs a majority of the copies, and the head of each that has reported. A further copy may be the only one
+// with a revocation, so a process that has just started gives every running copy the time to report.
+func (r *replica) compareWithVault() WaitReason {
+	heads, copyCount := r.store.copyReports.listHeads(r.shard)
+	switch {
+	case !r.includesPositions(heads):
+		return WaitForArchivedEntries
+	case len(heads) <= copyCount/2:
+		return WaitForVaultMajority
+	case len(heads) < copyCount && r.store.getRunningTime() < copyContactTimeout:
+		return WaitForRemainingCopies
+	default:
+		return waitEnded
 	}
-	return (isEveryCopy || waited >= vaultReportTimeout) && !slices.ContainsFunc(heads, func(head *logentry.Position) bool {
-		isIncluded, err := r.includesPosition(head)
+}
+
+func (r *replica) includesPositions(positions []*logentry.Position) bool {
+	return !slices.ContainsFunc(positions, func(position *logentry.Position) bool {
+		isIncluded, err := r.includesPosition(position)
 		return err != nil || !isIncluded
 	})
 }
@@ -115,25 +208,4 @@ func (r *replica) includesPosition(position *logentry.Position) (isIncluded bool
 		return err
 	})
 	return isIncluded, err
-}
-
-// DescribeComparedShards returns what the other voters need to end their own holds.
-func (s *Store) DescribeComparedShards() *nodepb.ComparedShards {
-	compared := &nodepb.ComparedShards{Incarnation: s.GetIncarnation(s.id)}
-	for _, r := range s.listReplicas() {
-		if !r.isInColdStartWait.Load() && r.canServe() {
-			compared.Shards = append(compared.Shards, r.shard)
-		}
-	}
-	return compared
-}
-
-// ListOverdueColdStarts returns the shards whose wait has outlasted every timeout, because the replica lacks a copy's head.
-func (s *Store) ListOverdueColdStarts() (shards []uint32) {
-	for _, r := range s.listReplicas() {
-		if r.isInColdStartWait.Load() && r.isColdStartOverdue.Load() {
-			shards = append(shards, r.shard)
-		}
-	}
-	return shards
 }

@@ -1,13 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"encoding/json"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,13 +9,18 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
-// coldCluster has restarted after a power loss. Copy "a" has reported a head that no store has.
+// testProbeTime precedes every wait that a store starts, so only the waits of requireWaitReason count the peer reports.
+const testProbeTime time.Duration = 1
+
+// coldCluster expects a vault with three copies.
 type coldCluster struct {
 	*testCluster
-	// archived precedes the restart. lost has the same sequence, and another hash.
+	// archived precedes every restart. lost has the same sequence, and another hash.
 	archived, lost *logentry.Position
 	// peerReports holds a *nodepb.ProbeResponse by store ID.
 	peerReports sync.Map
@@ -33,24 +31,44 @@ func startColdCluster(t *testing.T) *coldCluster {
 	c.testCluster = startCluster(t, func(options *Options) {
 		withLease(100 * time.Millisecond)(options)
 		options.ArchiveCopyCount = 2
-		options.GetPeerReport = func(storeID uint64) *nodepb.ProbeResponse {
+		options.GetPeerReport = func(storeID uint64) (*nodepb.ProbeResponse, time.Duration) {
 			stored, _ := c.peerReports.Load(storeID)
 			report, _ := stored.(*nodepb.ProbeResponse)
-			return report
+			return report, testProbeTime
 		}
 	})
+	for _, node := range c.nodes {
+		if !node.getRaft().HasStartedEmpty() {
+			// It was verified after the first election.
+			node.endWait(nil)
+		}
+		waitUntil(t, "the wait of the bootstrap has ended", node.hasEndedWait)
+	}
 	c.archived = c.waitForLeader(0).writeAndProbe("account")
 	c.lost = &logentry.Position{Sequence: c.archived.GetSequence(), CommitTime: c.archived.GetCommitTime(), Hash: []byte("other")}
-	c.cutPower()
 	for _, node := range c.nodes {
-		node.setIsolated(true)
-		node.start()
-		node.reportHead("a", c.lost)
-	}
-	for _, node := range c.nodes {
-		node.setIsolated(false)
+		c.waitUntilCommitted(node)
 	}
 	return c
+}
+
+// rebootAll makes every store start without a mark.
+func (c *coldCluster) rebootAll() {
+	c.cutPower()
+	for _, node := range c.nodes {
+		node.start()
+	}
+	c.waitForLeader(0)
+	for _, node := range c.nodes {
+		c.waitUntilCommitted(node)
+	}
+}
+
+func (c *coldCluster) waitUntilCommitted(node *testNode) {
+	waitUntil(c.t, "the replica has the archived entry", func() bool {
+		status := node.getStatus()
+		return status.Serving && status.CommittedSequence >= c.archived.GetSequence()
+	})
 }
 
 func (n *testNode) reportHead(copyName string, head *logentry.Position, otherEpochShards ...uint32) {
@@ -61,106 +79,162 @@ func (n *testNode) reportHead(copyName string, head *logentry.Position, otherEpo
 	require.NoError(n.cluster.t, err)
 }
 
-func (c *coldCluster) setPeerReport(node *testNode, compared *nodepb.ComparedShards) {
-	c.peerReports.Store(node.id, &nodepb.ProbeResponse{Node: &nodepb.Node{FormatLevel: logentry.FormatLevel}, ComparedShards: compared})
+func (n *testNode) hasEndedWait() bool {
+	return !n.store.isInColdStartWait(0) && n.getRaft().IsCompared()
 }
 
-// requireWaitingLeader also shows that the leader takes writes.
-func requireWaitingLeader(t *testing.T, leader *testNode) {
-	gateway := subscribe(t, leader, 0)
-	// A grant would precede the updates of the later writes.
-	for index := range 10 {
-		gateway.requestGrant()
-		sequence := leader.createAccounts(fmt.Sprint(leader.name, "-", index), 1)
-		gateway.receiveUntil(func() bool { return gateway.received >= sequence })
-		require.Nil(t, gateway.grant, "rule 18: grant or lease")
+// endWait reports head for every copy.
+func (n *testNode) endWait(head *logentry.Position) {
+	for _, copyName := range []string{"a", "b", "c"} {
+		n.reportHead(copyName, head)
 	}
+	waitUntil(n.cluster.t, "the wait has ended", n.hasEndedWait)
+}
+
+// setEndedReport makes node report that its wait has ended at position.
+func (c *coldCluster) setEndedReport(node *testNode, position *logentry.Position) *nodepb.ComparedShards {
+	compared := &nodepb.ComparedShards{Incarnation: node.store.GetIncarnation(node.id), Shards: []uint32{0}, Positions: map[uint32]*logentry.Position{0: position}}
+	c.peerReports.Store(node.id, &nodepb.ProbeResponse{ComparedShards: compared})
+	return compared
+}
+
+// requireWaitReason evaluates a new wait that has started at startTime.
+func (n *testNode) requireWaitReason(expected WaitReason, startTime time.Duration, rule string) {
+	n.cluster.t.Helper()
+	wait := &coldStartWait{startTime: startTime, voterPositions: map[uint64]*logentry.Position{}}
+	require.Equal(n.cluster.t, expected, n.store.getReplica(0).findWaitReason(wait), "rule 18: "+rule)
+}
+
+func requireWaitingLeader(t *testing.T, leader *testNode) {
 	_, logTail := leader.store.readLog(0)
 	require.Nil(t, logTail, "rule 18: probe")
 	_, err := leader.shards.Read(newContext(t), &nodepb.ReadRequest{Stale: true})
 	require.ErrorContains(t, err, "compared with the vault", "rule 18: read")
+	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "compared with the vault", "rule 18: write")
+	require.Zero(t, leader.store.ReadConfirmableTerm(0)+leader.store.ConfirmTerm(0), "rule 18: local store")
+	gateway := subscribe(t, leader, 0)
+	// A grant would precede the updates of the later entries.
+	for range 10 {
+		gateway.requestGrant()
+		_, err := leader.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
+			return registry.Outcome{}, nil
+		}})
+		require.NoError(t, err)
+		sequence := leader.getStatus().ReleasedSequence
+		gateway.receiveUntil(func() bool { return gateway.received >= sequence })
+		require.Nil(t, gateway.grant, "rule 18: grant or lease")
+	}
 }
 
-func TestColdStartWaitsUntilEveryCopyHasCompared(t *testing.T) {
+func (n *testNode) isLeadershipConfirmed() bool {
+	confirmed := make(chan bool, 1)
+	claims := []multiraft.Claim{{Group: GetGroup(0), Term: n.getRaft().Status().Term}}
+	require.NoError(n.cluster.t, n.store.confirmLeadership(claims, func(outcomes []multiraft.Confirmation) { confirmed <- outcomes[0].Confirmed }))
+	return <-confirmed
+}
+
+func TestColdStartRuleForTheVault(t *testing.T) {
 	t.Parallel()
 	c := startColdCluster(t)
+	c.rebootAll()
 	first := c.waitForLeader(0)
+	first.requireWaitReason(WaitForVaultMajority, 0, "no copy")
 	requireWaitingLeader(t, first)
-	leader := c.listOtherNodes(first)[0]
-	c.transferLeadership(first, leader)
-	leader = c.waitForLeader(0)
+	c.transferLeadership(first, c.listOtherNodes(first)[0])
+	leader := c.waitForLeader(0)
 	requireWaitingLeader(t, leader)
 
-	waiting := leader.store.getReplica(0)
+	checkCount := &leader.store.timeGaps.checkCount
+	checkCount.Store(1 << 30)
 	leader.reportHead("b", c.archived)
-	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: head that the leader has passed")
+	leader.requireWaitReason(WaitForVaultMajority, 0, "minority of the copies")
+	leader.reportHead("a", c.lost)
+	leader.requireWaitReason(WaitForArchivedEntries, 0, "head that the leader has passed")
 	leader.reportHead("a", &logentry.Position{Sequence: 1 << 20, Hash: c.lost.GetHash()})
-	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: head beyond the log")
-	c.setPeerReport(first, first.store.DescribeComparedShards())
-	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: verified voter in its wait")
-	c.setPeerReport(first, &nodepb.ComparedShards{Incarnation: first.store.GetIncarnation(first.id) - 1, Shards: []uint32{0}})
-	require.False(t, waiting.mayEndColdStartWait(time.Hour), "rule 18: voter's earlier incarnation")
+	leader.requireWaitReason(WaitForArchivedEntries, 0, "head beyond the log")
+	checkCount.Store(-1 << 30)
 	leader.reportHead("a", c.archived)
-	require.False(t, waiting.mayEndColdStartWait(0), "rule 18: copy that reports later")
-	require.True(t, waiting.mayEndColdStartWait(vaultReportTimeout))
+	leader.requireWaitReason(WaitForRemainingCopies, 0, "copy that reports later")
+	checkCount.Store(1 << 30)
+	leader.requireWaitReason(waitEnded, 0, "majority of the copies")
+	checkCount.Store(-1 << 30)
 	leader.reportHead("c", c.lost, 0)
-	require.True(t, waiting.mayEndColdStartWait(0))
+	leader.requireWaitReason(waitEnded, 0, "every copy")
 
-	waitUntil(t, "the wait has ended", func() bool { return !leader.store.isInColdStartWait(0) })
+	// The leader now stands for a lagging voter that has kept running.
+	waitUntil(t, "the wait has ended", leader.hasEndedWait)
+	require.False(t, leader.isLeadershipConfirmed(), "rule 18: confirmation by waiting voters")
+	require.Equal(t, []uint32{GetGroup(0)}, first.store.ListUnprovenGroups())
+	first.endWait(c.archived)
 	leader.writeAndProbe("later")
 	subscribe(t, leader, 0).obtainLease()
-	waitUntil(t, "the other wait is reported", func() bool { return len(first.store.ListOverdueColdStarts()) == 1 })
-	c.setPeerReport(leader, leader.store.DescribeComparedShards())
-	require.True(t, first.store.getReplica(0).mayEndColdStartWait(0), "a voter that joins a serving one needs no vault")
 }
 
-// Each mutant replaces one condition with a constant. One executable has them all, and the environment selects one.
-func TestColdStartTestDetectsRemovedRules(t *testing.T) {
+func TestColdStartRuleForOtherVoters(t *testing.T) {
 	t.Parallel()
-	const source = "recovery_coldstart.go"
-	mutants := []struct {
-		name, file, condition string
-		constant              bool
-	}{
-		{"grant or lease", "follow/subscription.go", "p.hub.options.IsInColdStartWait(p.term.Shard)", false},
-		{"probe", "store.go", "found.isInColdStartWait.Load()", false},
-		{"read", source, "s.isInColdStartWait(shard)", false},
-		{"head that the leader has passed", source, "bytes.Equal(next.GetPreviousHash(), position.GetHash())", true},
-		{"head beyond the log", source, "bytes.Equal(committed.GetHash(), position.GetHash())", true},
-		{"verified voter in its wait", source, "!r.isInColdStartWait.Load()", true},
-		{"voter's earlier incarnation", source, "compared.GetIncarnation() >= r.store.GetIncarnation(storeID)", true},
-		{"copy that reports later", source, "waited >= vaultReportTimeout", true},
+	c := startColdCluster(t)
+	c.rebootAll()
+	node, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.setEndedReport(second, c.archived)
+	node.requireWaitReason(WaitForVaultMajority, 0, "one lagging voter")
+	c.peerReports.Store(third.id, &nodepb.ProbeResponse{ComparedShards: third.store.DescribeComparedShards(true)})
+	node.requireWaitReason(WaitForVaultMajority, 0, "verified voter in its wait")
+	c.peerReports.Store(third.id, &nodepb.ProbeResponse{Node: &nodepb.Node{FormatLevel: logentry.FormatLevel - 1}})
+	node.requireWaitReason(WaitForVaultMajority, 0, "voter of the previous format level")
+	c.setEndedReport(third, c.lost)
+	node.requireWaitReason(WaitForVoterEntries, 0, "voter's position")
+	c.setEndedReport(third, c.archived)
+	node.requireWaitReason(WaitForVaultMajority, testProbeTime+1, "earlier probe")
+	node.requireWaitReason(waitEnded, 0, "voters in every quorum")
+	c.peerReports.Store(third.id, &nodepb.ProbeResponse{ComparedShards: &nodepb.ComparedShards{Incarnation: third.store.GetIncarnation(third.id) - 1, Shards: []uint32{0}}})
+	node.requireWaitReason(WaitForVaultMajority, 0, "voter's earlier incarnation")
+}
+
+func TestColdStartRuleForMarks(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	node, second := c.nodes[0], c.nodes[1]
+	restartProcess := func() {
+		node.stop()
+		node.start()
+		c.waitUntilCommitted(node)
 	}
-	directory, replacements := t.TempDir(), map[string]string{}
-	writeFile := func(path, content string) {
-		replacements[path] = filepath.Join(directory, strings.ReplaceAll(path, "/", "_"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(content), 0o600))
+	restartProcess()
+	node.requireWaitReason(WaitForVaultMajority, 0, "mark alone")
+	c.setEndedReport(second, c.archived)
+	node.requireWaitReason(waitEnded, 0, "mark and a running voter")
+
+	c.rebootAll()
+	restartProcess()
+	c.setEndedReport(second, c.archived)
+	node.requireWaitReason(WaitForVaultMajority, 0, "mark of a disk that was not compared")
+}
+
+func TestColdStartRuleForAGapInTime(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	c.rebootAll()
+	node := c.listOtherNodes(c.waitForLeader(0))[0]
+	node.endWait(c.archived)
+	// The lock keeps the store from handling the gap.
+	node.store.copyReports.mutex.Lock()
+	node.clock.SetOffset(time.Minute)
+	_, logTail := node.store.readLog(0)
+	conditionVersion := node.store.readConditionVersion()
+	node.store.copyReports.mutex.Unlock()
+	require.Nil(t, logTail, "rule 18: answer before the gap is handled")
+	require.Zero(t, conditionVersion)
+	waitUntil(t, "the gap is handled", func() bool { return !node.store.hasTimeGap() })
+	require.True(t, node.store.isInColdStartWait(0), "rule 18: gap")
+	wait := node.store.getReplica(0).coldStartWait.Load()
+	waitUntil(t, "the wait is evaluated", func() bool { return wait.reason.Load() != 0 })
+
+	c.setEndedReport(c.waitForLeader(0), c.archived)
+	node.requireWaitReason(WaitForVaultMajority, 0, "mark or report from before a gap")
+	for _, copyName := range []string{"a", "b", "c"} {
+		node.reportHead(copyName, c.archived)
 	}
-	const selector = "\nimport \"os\"\nfunc mutate(name string, constant, original bool) bool {\n" +
-		"if os.Getenv(\"TESSALY_MUTANT\") == name { return constant }\nreturn original\n}\n"
-	writeFile("mutate.go", "package store"+selector)
-	writeFile("follow/mutate.go", "package follow"+selector)
-	for _, mutant := range mutants {
-		content, err := os.ReadFile(cmp.Or(replacements[mutant.file], mutant.file))
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(content), mutant.condition), "occurrences of %q in %s", mutant.condition, mutant.file)
-		call := fmt.Sprintf("mutate(%q, %t, %s)", mutant.name, mutant.constant, mutant.condition)
-		writeFile(mutant.file, strings.Replace(string(content), mutant.condition, call, 1))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutants.test")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			t.Parallel()
-			command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestColdStartWaitsUntilEveryCopyHasCompared$")
-			command.Env = append(os.Environ(), "TESSALY_MUTANT="+mutant.name)
-			output, err := command.CombinedOutput()
-			require.Error(t, err, "the test passed without the rule")
-			require.Contains(t, string(output), "rule 18: ")
-		})
-	}
+	node.requireWaitReason(WaitForVaultMajority, 0, "report that was in transit")
+	node.endWait(c.archived)
+	require.False(t, node.store.isInColdStartWait(0))
 }

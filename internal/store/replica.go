@@ -50,8 +50,8 @@ type replica struct {
 
 	// isOffChain is set from a proposal that does not continue the replica's history until one does.
 	isOffChain atomic.Bool
-	// isInColdStartWait is set from startColdStartWait until the history is known to include the vault's.
-	isInColdStartWait, isColdStartOverdue atomic.Bool
+	// coldStartWait is set from startColdStartWait until the replica has proved its history.
+	coldStartWait atomic.Pointer[coldStartWait]
 
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
 	ledTerm          uint64
@@ -235,10 +235,6 @@ func (r *replica) startLeader(index uint64) {
 	r.stopLeader = func() {
 		cancel()
 		<-done
-	}
-	// A history without entries has no credential whose revocation it could lack.
-	if r.committed.Load().GetPosition().GetSequence() == 0 {
-		r.isInColdStartWait.Store(false)
 	}
 	term, confirmationTime := r.ledTerm, r.confirmationTime
 	r.recordServingTime()

@@ -62,6 +62,7 @@ type Store struct {
 
 	archive             archiveAcknowledgements
 	copyReports         copyReports
+	timeGaps            timeGapDetector
 	vaultNodes          vaultNodeTable
 	history             historyQuota
 	isBulkWorkPaused    atomic.Bool
@@ -177,6 +178,7 @@ func (s *Store) openHost() (err error) {
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetFreeBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
+	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	s.host, err = multiraft.Open(options)
 	return err
 }
@@ -198,7 +200,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	defer s.mutex.Unlock()
 	s.replicas[shard] = opened
 	s.changeCounts[shard].Add(1)
-	opened.startColdStartWait()
+	opened.startColdStartWait(false)
 	return opened, nil
 }
 
@@ -211,16 +213,18 @@ func (s *Store) GetIncarnation(storeID uint64) uint64 {
 }
 
 // ConfirmTerm is ReadConfirmableTerm for a gateway that accepts a lease, which the next leader must then assume.
-func (s *Store) ConfirmTerm(shard uint32) uint64 { return s.host.ConfirmTerm(GetGroup(shard)) }
+func (s *Store) ConfirmTerm(shard uint32) uint64 {
+	return s.hideTermDuringWait(shard, s.host.ConfirmTerm(GetGroup(shard)))
+}
 
 // ReadReleasedFloor is follow.Hub.ReadReleasedFloor.
 func (s *Store) ReadReleasedFloor(shard uint32, term uint64) uint64 {
 	return s.hub.ReadReleasedFloor(shard, term)
 }
 
-// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica.
+// ReadConfirmableTerm returns the store's Raft term in a shard, or zero if it has no verified replica whose cold-start wait has ended.
 func (s *Store) ReadConfirmableTerm(shard uint32) uint64 {
-	return s.host.ReadConfirmableTerm(GetGroup(shard))
+	return s.hideTermDuringWait(shard, s.host.ReadConfirmableTerm(GetGroup(shard)))
 }
 
 // Host returns the Raft host, for creating and moving replicas. The store runs and closes it.
@@ -244,6 +248,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { s.pacing.controller.Run(s.running, s.host.IsOverloaded, s.options.HasRecentChecks) })
 	group.Go(func() { s.stop(s.runMaintenance()) })
 	group.Go(s.runTicker)
+	group.Go(s.runTimeGapChecks)
 	group.Go(s.runDebtReports)
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)
@@ -359,7 +364,7 @@ func (s *Store) findReplica(shard uint32) (*replica, error) {
 
 // readLog is follow.Options.ReadLog.
 func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) {
-	if found := s.getReplica(shard); found != nil && !found.isInColdStartWait.Load() {
+	if found := s.getReplica(shard); found != nil && !found.isInColdStartWait() {
 		if log, isComplete := found.raft.ReadUnappliedLog(); isComplete && s.isTermCurrent(shard, log.AppliedTerm) {
 			return log, found.logTail
 		}
@@ -369,7 +374,7 @@ func (s *Store) readLog(shard uint32) (multiraft.UnappliedLog, *follow.LogTail) 
 
 // readConditionVersion is follow.Options.ReadConditionVersion, for the conditions of isTermCurrent.
 func (s *Store) readConditionVersion() uint64 {
-	if s.options.Topology.HasContradictions() || !s.options.IsTopologyRecent() {
+	if s.options.Topology.HasContradictions() || !s.options.IsTopologyRecent() || s.hasTimeGap() {
 		return 0
 	}
 	return s.options.Topology.Get().GetVersion()

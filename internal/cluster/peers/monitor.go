@@ -28,7 +28,7 @@ type Dialer interface {
 	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
 }
 
-// Options configures a Monitor. Every field but the directories is required.
+// Options configures a Monitor. Every field but the directories and NeedsPositions is required.
 type Options struct {
 	// Name and Zone are this node's.
 	Name, Zone string
@@ -40,6 +40,8 @@ type Options struct {
 	Logger          *slog.Logger
 	// RuntimeDirectory and DataDirectory keep the agreed time across a restart.
 	RuntimeDirectory, DataDirectory string
+	// NeedsPositions returns ProbeRequest.DescribePositions.
+	NeedsPositions func() bool
 }
 
 // Peer is the outcome of the probes of one node.
@@ -91,6 +93,13 @@ func (m *Monitor) Peers() map[string]Peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return maps.Clone(m.peers)
+}
+
+// GetPeer returns the zero value for a peer that has not been probed.
+func (m *Monitor) GetPeer(name string) Peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peers[name]
 }
 
 // Run probes each peer on a goroutine of its own until ctx ends.
@@ -181,6 +190,7 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion(), Contradictions: m.options.Topology.ListFinalContradictions()}
+	request.DescribePositions = m.options.NeedsPositions != nil && m.options.NeedsPositions()
 	report, err := nodepb.NewMembershipServiceClient(connection).Probe(ctx, request)
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ type Options struct {
 	// DescribeBacklogs returns ProbeResponse.Backlogs.
 	DescribeBacklogs func() map[uint32]*nodepb.ArchiveBacklog
 	// DescribeComparedShards returns ProbeResponse.ComparedShards.
-	DescribeComparedShards func() *nodepb.ComparedShards
+	DescribeComparedShards func(includesPositions bool) *nodepb.ComparedShards
 	// DescribeSpace returns ProbeResponse.Space.
 	DescribeSpace func() *nodepb.StoreSpace
 

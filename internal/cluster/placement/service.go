@@ -47,7 +47,7 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		}
 	}
 	if options.Host != nil {
-		response.ComparedShards = options.DescribeComparedShards()
+		response.ComparedShards = options.DescribeComparedShards(request.DescribePositions)
 	}
 	if request.DescribeSpace && options.Host != nil {
 		response.Space = options.DescribeSpace()

@@ -40,6 +40,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
 		response.UnmergedShards = s.manager.describeUnmergedShards(current)
+		response.UnprovenGroups = options.Store.ListUnprovenGroups()
 		response.Replicas = options.Store.Host().InspectGroups()
 	}
 	return response, nil

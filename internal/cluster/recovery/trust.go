@@ -18,8 +18,8 @@ import (
 // maxListedProblems bounds the groups that an error describes.
 const maxListedProblems = 8
 
-// TrustDisks re-forms the groups that lack a quorum only because stores cannot verify their disks. A disk may be
-// older although the operator trusts it, so the groups start an epoch like lost ones: whoever has followed the earlier
+// TrustDisks re-forms the groups that lack a quorum only because stores cannot verify their disks, or cannot end their
+// cold-start wait. A disk may be older although the operator trusts it, so the groups start an epoch like lost ones: whoever has followed the earlier
 // history then reloads. Unlike a forced recovery it needs only two zones, and a quarantine ends by itself once the
 // absent voters have shown that the disks lacked no write.
 func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerificationRequest, operator string) (*tessalyv1.ForceVerificationResponse, error) {
@@ -63,6 +63,7 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 			return nil, err
 		}
 		response.Shards = append(response.Shards, described)
+		response.VaultUnknown = response.VaultUnknown || a.answers.isUnproven(group, placed)
 		recovery.Groups[group] = placement.LostGroup{
 			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0, RequiresNewestLog: true,
 		}
@@ -86,7 +87,8 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 		return response, nil
 	}
 	if response.VaultUnknown && len(response.Shards) > 0 && !request.WithoutVault {
-		return nil, apierror.New(reasonPrecondition, "no vault copy has reported to the stores, so an older disk could go unnoticed; start a copy, or set without_vault")
+		return nil, apierror.New(reasonPrecondition, "too few vault copies have compared their history with the stores', so an older disk could go unnoticed; "+
+			"start the copies, or set without_vault")
 	}
 	if witnessErr != nil {
 		return nil, witnessErr
@@ -140,7 +142,24 @@ func (m *Manager) compareShard(ctx context.Context, answers inventory, group uin
 func (s inventory) awaitsTrust(group uint32, placed *nodepb.GroupPlacement, names []string) bool {
 	newest := s.findSurvivor(group).GetReplicas()[group]
 	isAbsent := func(storeID uint64) bool { return s.describeAbsence(group, placed, names, storeID) != "" }
-	return newest != nil && s.staysWithoutQuorum(group, placed) && !mayHaveCommitted(newest, isAbsent) && !mayBeTrustedToo(newest, isAbsent)
+	return newest != nil && s.needsOperator(group, placed) && !mayHaveCommitted(newest, isAbsent) && !mayBeTrustedToo(newest, isAbsent)
+}
+
+// needsOperator reports whether the group cannot serve with the stores and vault copies that are reachable.
+func (s inventory) needsOperator(group uint32, placed *nodepb.GroupPlacement) bool {
+	return s.staysWithoutQuorum(group, placed) || s.isUnproven(group, placed)
+}
+
+// isUnproven reports whether the group has a quorum only with replicas whose cold-start wait may not end by itself.
+func (s inventory) isUnproven(group uint32, placed *nodepb.GroupPlacement) bool {
+	isListed := func(answer *nodepb.InspectGroupsResponse) bool {
+		return slices.Contains(answer.GetUnprovenGroups(), group)
+	}
+	return placed.GetRecovery() == nil && slices.ContainsFunc(s, isListed) && !s.lacksQuorum(group, placed, false) &&
+		!getConfiguration(s.findSurvivor(group).GetReplicas()[group]).HasQuorum(func(storeID uint64) bool {
+			answer := s.findStore(storeID)
+			return answer.GetReplicas()[group].GetVerified() && !isListed(answer)
+		})
 }
 
 // mayBeTrustedToo reports whether the absent stores are half of the replica's voters, and enough for an epoch of their own.
@@ -202,7 +221,7 @@ func (s inventory) describeAbsence(group uint32, placed *nodepb.GroupPlacement, 
 
 // describeMissingTrust names the stores that a group lacks although awaitsTrust is false, or returns "" if it needs none.
 func (m *Manager) describeMissingTrust(answers inventory, group uint32, placed *nodepb.GroupPlacement, names []string) string {
-	if !answers.staysWithoutQuorum(group, placed) {
+	if !answers.needsOperator(group, placed) {
 		return ""
 	}
 	var absences []string

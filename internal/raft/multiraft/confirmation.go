@@ -30,6 +30,8 @@ type Claim struct {
 	// GatewayStoreIncarnation is the gateway store's incarnation, and LeaderIncarnation the highest one of this store that the
 	// gateway store knew after that reading. The gateway store does not count if either process has been superseded.
 	GatewayStoreIncarnation, LeaderIncarnation uint64
+	// IsComparison means that the outcome will prove nobody current, so that replicas in their cold-start wait may confirm.
+	IsComparison bool
 }
 
 // Confirmation is the outcome of one Claim.
@@ -79,7 +81,8 @@ func (h *Host) answerConfirmation(request *nodepb.ConfirmationRequest) (*nodepb.
 	response := &nodepb.ConfirmationResponse{Round: request.Round, Confirmed: make([]bool, len(request.Groups))}
 	for i, group := range request.Groups {
 		term := h.ConfirmTerm(group)
-		response.Confirmed[i] = term != 0 && term <= request.Terms[i]
+		response.Confirmed[i] = term != 0 && term <= request.Terms[i] &&
+			(!h.options.IsInColdStartWait(group) || slices.Contains(request.ComparisonIndexes, uint32(i)))
 	}
 	return response, nil
 }
@@ -186,6 +189,9 @@ func (c *confirmer) stageRequests(number uint64, claims []pendingClaim) {
 			if request == nil {
 				request = &nodepb.ConfirmationRequest{Round: number, Groups: make([]uint32, 0, len(claims)-i), Terms: make([]uint64, 0, len(claims)-i)}
 				requests[storeID] = request
+			}
+			if claims[i].IsComparison {
+				request.ComparisonIndexes = append(request.ComparisonIndexes, uint32(len(request.Groups)))
 			}
 			request.Groups, request.Terms = append(request.Groups, claims[i].Group), append(request.Terms, claims[i].Term)
 		}

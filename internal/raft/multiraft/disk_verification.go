@@ -47,6 +47,8 @@ type diskVerifier struct {
 	verification *verification
 	// startTime is when the verification began. It is zero once that has succeeded.
 	startTime time.Time
+	// hasStartedEmpty is set by startVerifiedReplica.
+	hasStartedEmpty bool
 }
 
 // startVerification requires the replica's mutex.
@@ -75,6 +77,7 @@ func (v *diskVerifier) storeVerification() {
 	hardState, required := r.log.HardState(), r.getRequiredPosition()
 	if !v.verification.canResume() {
 		hardState, required = v.verification.computeStartState(hardState, r.log.LastPosition())
+		r.record.Compared = false
 	}
 	r.record.VerifiedEpoch, r.record.FloorIndex, r.record.FloorTerm = v.verification.incarnation, required.Index, required.Term
 	v.verification, v.startTime, r.record.Seal = nil, time.Time{}, nil
@@ -85,7 +88,7 @@ func (v *diskVerifier) storeVerification() {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if err == nil && r.ctx.Err() == nil {
-				r.startRaft()
+				v.startVerifiedReplica()
 			}
 		})
 	}
@@ -187,7 +190,7 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 	case !r.host.incarnations.use(q.incarnation):
 	case q.canResume() && q.seal == nil && r.record.VerifiedEpoch == q.incarnation:
 		v.verification, v.startTime = nil, time.Time{}
-		r.startRaft()
+		v.startVerifiedReplica()
 	default:
 		v.storeVerification()
 	}

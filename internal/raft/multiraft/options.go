@@ -75,6 +75,9 @@ type Options struct {
 	// CanLead is polled several times per election timeout and must not block. While it returns
 	// false the store refuses proposals, hands over its leaderships and leaves elections to others.
 	CanLead func() bool
+	// IsInColdStartWait reports whether the group's replica must confirm only a Claim with IsComparison. It must not block or
+	// call the host.
+	IsInColdStartWait func(group uint32) bool
 	// IsStopping must not block. While it returns true, the store accepts no peer's seal.
 	IsStopping func() bool
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
@@ -139,6 +142,9 @@ func (o *Options) normalize() error {
 	}
 	if o.CanLead == nil {
 		o.CanLead = func() bool { return true }
+	}
+	if o.IsInColdStartWait == nil {
+		o.IsInColdStartWait = func(uint32) bool { return false }
 	}
 	if o.ShareZone == nil {
 		o.ShareZone = func(firstID, secondID uint64) bool { return firstID == secondID }

@@ -58,6 +58,7 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 	for _, request := range message.GetGrantRequests() {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
 			claim := subscriber.publisher.term.Claim
+			claim.IsComparison = hub.options.IsInColdStartWait(request.GetShard())
 			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
 				claim.GatewayStoreID = message.GetWitnessStoreId()
 				claim.GatewayStoreIncarnation, claim.LeaderIncarnation = message.GetWitnessIncarnation(), message.GetLeaderIncarnation()
@@ -84,7 +85,7 @@ func (h *Hub) confirmGrants(pending []pendingGrant) {
 		h.dispatcher.dispatchAfter(func() {
 			for _, confirmation := range confirmations {
 				if next := &pending[confirmation.Index]; confirmation.Confirmed {
-					next.subscriber.grant(next.request, next.arrival)
+					next.subscriber.grant(next.request, next.arrival, next.claim.IsComparison)
 				}
 			}
 		})

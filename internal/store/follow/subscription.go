@@ -78,10 +78,11 @@ func (s *subscription) acknowledge(sequence uint64) {
 	})
 }
 
-// grant answers a request whose leadership confirmation has succeeded, unless the term has ended.
-func (s *subscription) grant(request *nodepb.GrantRequest, arrival requestArrival) {
+// grant answers a request whose leadership confirmation has succeeded, unless the term has ended. isComparison is that of
+// the confirmed claim.
+func (s *subscription) grant(request *nodepb.GrantRequest, arrival requestArrival, isComparison bool) {
 	p := s.publisher
-	isInColdStartWait := p.hub.options.IsInColdStartWait(p.term.Shard)
+	isInColdStartWait := isComparison || p.hub.options.IsInColdStartWait(p.term.Shard)
 	p.updateLeader(func(now time.Duration) {
 		// A confirmed leader has every entry that was committed before the request.
 		s.hasDiverged = s.hasDiverged || s.sent > p.getProposedSequence()
