@@ -2,6 +2,7 @@ package middleware
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -13,8 +14,7 @@ import (
 // If the token is refused later, the request's context ends, its reads and writes fail, and a hijacked connection is closed.
 func (a *Authorizer) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		secret := parseToken(request.Header.Values("Authorization"))
-		ctx, refusal := a.checkToken(request.Context(), secret)
+		ctx, watch, refusal := a.admitRequest(request.Context(), parseToken(request.Header.Values("Authorization")))
 		if refusal != nil {
 			if refusal.challenge != "" {
 				response.Header().Set("WWW-Authenticate", refusal.challenge)
@@ -22,59 +22,104 @@ func (a *Authorizer) Handler(next http.Handler) http.Handler {
 			http.Error(response, refusal.message, refusal.httpStatus)
 			return
 		}
-		ctx, cancel := context.WithCancelCause(ctx)
-		watched := &watchedResponse{ResponseWriter: response, cancel: cancel}
-		watched.stopWatch = a.watchToken(secret, watched.abort)
+		watched := &watchedResponse{ResponseWriter: response, ctx: ctx, watch: watch}
+		request = request.WithContext(ctx)
+		if request.Body != nil && request.Body != http.NoBody {
+			body := newWatchedBody(request.Body, watch)
+			request.Body = body
+			defer func() {
+				// An HTTP/1 server reuses the connection's read buffer once the handler has returned.
+				if watch.getRefusal() != nil && request.ProtoMajor == 1 {
+					body.waitUntilIdle()
+				}
+			}()
+		}
+		watched.stopWatch = a.watchToken(watch.secret, watch.checkTime, func(refusal *refusalError) {
+			watch.refuse(refusal)
+			watched.interruptTransfers()
+		})
 		defer watched.finish()
-		next.ServeHTTP(watched, request.WithContext(ctx))
+		next.ServeHTTP(watched, request)
 	})
 }
 
-// watchedResponse is a response that abort ends, whether or not the handler observes its context.
+// expiredDeadline interrupts a blocked read or write.
+var expiredDeadline = time.Unix(1, 0)
+
+// watchedResponse is a response that a refusal ends, whether or not the handler observes its context.
 type watchedResponse struct {
 	http.ResponseWriter
-	cancel    context.CancelCauseFunc
+	ctx       context.Context
+	watch     *watch
 	stopWatch func()
-	refusal   atomic.Pointer[refusalError]
 	hijacked  atomic.Pointer[watchedConnection]
 }
 
-// abort interrupts blocked reads and writes.
-func (w *watchedResponse) abort(refusal *refusalError) {
-	w.refusal.Store(refusal)
-	defer w.cancel(refusal)
+func (w *watchedResponse) interruptTransfers() {
 	if connection := w.hijacked.Load(); connection != nil {
-		_ = connection.SetDeadline(time.Unix(1, 0)) // Closing a TLS connection can wait for the peer.
+		_ = connection.SetDeadline(expiredDeadline) // Closing a TLS connection can wait for the peer.
 		_ = connection.Conn.Close()
 		return
 	}
-	// If a wrapper hides the deadlines, Write still fails.
+	// If a wrapper hides the deadlines, reads and further writes still fail.
 	controller := http.NewResponseController(w.ResponseWriter)
-	_ = controller.SetWriteDeadline(time.Unix(1, 0))
-	_ = controller.SetReadDeadline(time.Unix(1, 0))
+	_ = controller.SetWriteDeadline(expiredDeadline)
+	_ = controller.SetReadDeadline(expiredDeadline)
 }
 
 // finish follows the handler's return. A hijacked connection is watched until it is closed.
 func (w *watchedResponse) finish() {
-	w.cancel(nil)
+	w.watch.cancel(nil)
 	if w.hijacked.Load() != nil {
 		return
 	}
-	if w.stopWatch(); w.refusal.Load() != nil {
+	if w.stopWatch(); w.watch.getRefusal() != nil {
 		panic(http.ErrAbortHandler) // Otherwise a truncated response could look complete.
 	}
 }
 
-func (w *watchedResponse) Write(data []byte) (int, error) {
-	if refusal := w.refusal.Load(); refusal != nil {
-		return 0, refusal
+func (w *watchedResponse) Write(data []byte) (writtenCount int, err error) {
+	for {
+		if err := w.watch.getRefusal(); err != nil {
+			return writtenCount, err
+		}
+		count, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+maxTransferBytes, len(data))])
+		if writtenCount += count; err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
 	}
-	return w.ResponseWriter.Write(data)
+}
+
+func (w *watchedResponse) SetReadDeadline(deadline time.Time) error {
+	return w.keepInterruption(http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline))
+}
+
+func (w *watchedResponse) SetWriteDeadline(deadline time.Time) error {
+	return w.keepInterruption(http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline))
+}
+
+// keepInterruption follows a change of the connection that returned err, and that may have undone interruptTransfers.
+func (w *watchedResponse) keepInterruption(err error) error {
+	refusal := w.watch.getRefusal()
+	if refusal != nil {
+		w.interruptTransfers()
+	}
+	return cmp.Or(refusal, err)
 }
 
 func (w *watchedResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
+// CloseNotify implements http.CloseNotifier, which some frameworks assert without a test. It also reports a refusal.
+func (w *watchedResponse) CloseNotify() <-chan bool {
+	closed := make(chan bool, 1)
+	context.AfterFunc(w.ctx, func() { closed <- true })
+	return closed
+}
+
 func (w *watchedResponse) FlushError() error {
+	if err := w.watch.getRefusal(); err != nil {
+		return err
+	}
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
@@ -87,9 +132,7 @@ func (w *watchedResponse) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	watched := &watchedConnection{Conn: connection, stopWatch: w.stopWatch}
 	w.hijacked.Store(watched)
-	if refusal := w.refusal.Load(); refusal != nil {
-		w.abort(refusal)
-	}
+	_ = w.keepInterruption(nil) // After a refusal the handler gets a closed connection.
 	return watched, buffers, nil
 }
 

@@ -1,6 +1,6 @@
 // Package middleware protects net/http and gRPC services with the registry's bearer tokens.
 //
-// Every request is checked, and nothing is cached. An HTTP request or gRPC stream that stays open is checked again, and ends
+// Every request is checked, and nothing is cached. An HTTP request or gRPC call that stays open is checked again, and ends
 // within a second of its token's revocation, also when the registry cannot be reached.
 package middleware
 

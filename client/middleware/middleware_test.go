@@ -94,7 +94,7 @@ func TestWatchRefusesWithinASecond(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				authorizer, checker := newAuthorizer()
 				var refusal atomic.Pointer[refusalError]
-				defer authorizer.watchToken("valid", refusal.Store)()
+				defer authorizer.watchToken("valid", time.Now(), refusal.Store)()
 				time.Sleep(offset)
 				synctest.Wait()
 				require.Nil(t, refusal.Load())
@@ -110,7 +110,7 @@ func TestWatchRefusesWithinASecond(t *testing.T) {
 func TestWatchOutlastsAFailoverAndStopsChecking(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authorizer, checker := newAuthorizer()
-		stop := authorizer.watchToken("valid", func(refusal *refusalError) { t.Error(refusal) })
+		stop := authorizer.watchToken("valid", time.Now(), func(refusal *refusalError) { t.Error(refusal) })
 		checker.isFailing.Store(true)
 		time.Sleep(400 * time.Millisecond)
 		checker.isFailing.Store(false)

@@ -17,12 +17,69 @@ const (
 	recheckInterval = 250 * time.Millisecond
 )
 
+// watch is the state of an admitted request, whose token may be refused later.
+type watch struct {
+	secret string
+	// checkTime is the start of the check that admitted the request.
+	checkTime time.Time
+	// cancel ends the request's context.
+	cancel context.CancelCauseFunc
+	// refusal is set before refused is closed.
+	refusal *refusalError
+	refused chan struct{}
+}
+
+// admitRequest returns the request's context, which the caller must cancel through the watch.
+func (a *Authorizer) admitRequest(parent context.Context, secret string) (context.Context, *watch, *refusalError) {
+	checkTime := time.Now()
+	ctx, refusal := a.checkToken(parent, secret)
+	// An answer after a failover leaves too little of maxUncheckedDuration for the next check.
+	if refusal == nil && time.Since(checkTime) > maxUncheckedDuration/2 {
+		checkTime = time.Now()
+		ctx, refusal = a.checkToken(parent, secret)
+	}
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	return ctx, &watch{secret: secret, checkTime: checkTime, cancel: cancel, refused: make(chan struct{})}, nil
+}
+
+// refuse may be called once.
+func (w *watch) refuse(refusal *refusalError) {
+	w.refusal = refusal
+	close(w.refused)
+	w.cancel(refusal)
+}
+
+func (w *watch) getRefusal() error {
+	select {
+	case <-w.refused:
+		return w.refusal
+	default:
+		return nil
+	}
+}
+
+// runUntilRefused calls transfer on another goroutine, and abandons it at a refusal.
+func (w *watch) runUntilRefused(transfer func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- transfer() }()
+	select {
+	case err := <-result:
+		return err
+	case <-w.refused:
+		return w.refusal
+	}
+}
+
 // watchToken checks secret periodically until stop is called, and calls refuse once if it is invalid or cannot be checked in time.
-// After stop returns, refuse is not running and will not be called. A request shorter than recheckInterval starts no goroutine.
-func (a *Authorizer) watchToken(secret string, refuse func(*refusalError)) (stop func()) {
+// checkTime is the start of its last valid check. After stop returns, refuse is not running and will not be called. A request
+// shorter than recheckInterval starts no goroutine.
+func (a *Authorizer) watchToken(secret string, checkTime time.Time, refuse func(*refusalError)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	deadline, done := time.Now().Add(maxUncheckedDuration), make(chan struct{})
-	timer := time.AfterFunc(recheckInterval, func() {
+	deadline, done := checkTime.Add(maxUncheckedDuration), make(chan struct{})
+	timer := time.AfterFunc(time.Until(checkTime.Add(recheckInterval)), func() {
 		defer close(done)
 		if refusal := a.waitForRefusal(ctx, secret, deadline); ctx.Err() == nil {
 			refuse(refusal)
