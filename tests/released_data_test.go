@@ -28,8 +28,6 @@ import (
 const (
 	// releaseDirectory has one archive for each release. TestGenerateReleasedData writes them.
 	releaseDirectory = "testdata/releases"
-	// lastReleaseArchive is the only archive whose images are checked.
-	lastReleaseArchive = "e4225d2.tar.zst"
 	// releasedDataFile is the description in an archive. The other files are the nodes' data directories and keyrings.
 	releasedDataFile = "description.json"
 	// releasedPrefix starts every account name in an archive.
@@ -37,6 +35,9 @@ const (
 	// releasedTokenTTL keeps an archive's tokens unexpired.
 	releasedTokenTTL = 50 * 365 * 24 * time.Hour
 )
+
+// uncheckedArchives are those whose releases did not check their images.
+var uncheckedArchives = []string{"67ce6ce.tar.zst", "3c33107.tar.zst"}
 
 // releasedData describes the cluster in an archive, as the released binary reported it before every node was killed.
 //
@@ -107,7 +108,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		c.waitForArchive(job.CloseTime)
 		c.requireReleasedVaultStatus(data)
 		c.requireEverySecond(data.Intervals, 1)
-		c.requireUnverifiedHistory(archive != lastReleaseArchive)
+		c.requireUnverifiedHistory(slices.Contains(uncheckedArchives, archive))
 		c.runVaultCommand(exitSuccess, "verify")
 
 		c.migrateToIndexFiles(data.Intervals)

@@ -111,6 +111,8 @@ type reissueLine struct {
 	id       token.ID
 	// isOutdated is set if the token was deleted, changed or revoked again after the list was made.
 	isOutdated bool
+	// lacksRestrictions is set if the live record has another parent or kind, as in a list from a vault below format level 5.
+	lacksRestrictions bool
 }
 
 // lacksRevocation reports whether the list was made before the revocation with this sequence.
@@ -186,7 +188,10 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 		if err == nil && line.AccountUID != account.uid && line.AccountUID != account.replacedUID {
 			err = newRejection("account=%q has uid=%s, expected %s; restore it first", line.Account, account.uid, line.AccountUID)
 		}
-		if line.isOutdated {
+		if line.lacksRestrictions {
+			err = newRejection("token_id=%s has a parent, or is a client secret or a federation rule, and its line differs; "+
+				"upgrade the vault, and run 'tessaly vault revocations' again", line.TokenID)
+		} else if line.isOutdated {
 			err = newRejection("token_id=%s was deleted, changed or revoked again after the list was made; "+
 				"run 'tessaly vault revocations' again or, to replace it anyway, remove the revision from its line", line.TokenID)
 		}
@@ -269,6 +274,7 @@ func (r *tokenReissuer) markWithdrawnTokens(ctx context.Context, batch []*reissu
 		group.Go(func() error {
 			live, err := r.client.GetToken(ctx, line.TokenID)
 			line.isOutdated = err == nil && (line.lacksRevocation(live.RevocationSequence) || live.Revision != line.Revision && !bytes.Equal(live.Document, line.document))
+			line.lacksRestrictions = err == nil && (live.ParentID != line.ParentTokenID || live.ClientSecret != line.ClientSecret || live.FederationRuleName != "")
 			// Only the vault can tell the sweep of a replaced account's token from a deletion, which matters until the replacement exists.
 			if newID := r.secrets.newIDs[line.TokenID]; newID != "" && client.ReasonOf(err) == client.ReasonNotFound {
 				_, err = r.client.GetToken(ctx, newID)

@@ -1119,7 +1119,9 @@ type ImportOffer struct {
 	// The newest archived position, which the epoch must start above. After damage it is beyond position.
 	Head *logentry.Position `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	// The epoch that position belongs to.
-	StateEpoch    *uint64 `protobuf:"varint,6,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
+	StateEpoch *uint64 `protobuf:"varint,6,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
+	// The format level that the rows require of every member. Absent from a vault node of level 5, which cannot tell.
+	FormatLevel   uint32 `protobuf:"varint,7,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1194,13 @@ func (x *ImportOffer) GetHead() *logentry.Position {
 func (x *ImportOffer) GetStateEpoch() uint64 {
 	if x != nil && x.StateEpoch != nil {
 		return *x.StateEpoch
+	}
+	return 0
+}
+
+func (x *ImportOffer) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
 	}
 	return 0
 }
@@ -1474,7 +1483,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x12ImportShardRequest\x122\n" +
 	"\x05offer\x18\x01 \x01(\v2\x1c.tessaly.node.v1.ImportOfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.tessaly.logentry.v1.RowR\x04rows\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xfe\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xa1\x02\n" +
 	"\vImportOffer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -1483,7 +1492,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x121\n" +
 	"\x04head\x18\x05 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x04head\x12$\n" +
 	"\vstate_epoch\x18\x06 \x01(\x04H\x00R\n" +
-	"stateEpoch\x88\x01\x01B\x0e\n" +
+	"stateEpoch\x88\x01\x01\x12!\n" +
+	"\fformat_level\x18\a \x01(\rR\vformatLevelB\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
 	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xc7\x03\n" +

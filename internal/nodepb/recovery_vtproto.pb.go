@@ -1170,6 +1170,11 @@ func (m *ImportOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormatLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.StateEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StateEpoch))
 		i--
@@ -1924,6 +1929,9 @@ func (m *ImportOffer) SizeVT() (n int) {
 	}
 	if m.StateEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StateEpoch))
+	}
+	if m.FormatLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4952,6 +4960,25 @@ func (m *ImportOffer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StateEpoch = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8415,6 +8442,25 @@ func (m *ImportOffer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StateEpoch = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,6 +70,8 @@ type leader struct {
 	index         indexAccount
 	sweeper       registry.Sweeper
 	sweepSchedule sweepSchedule
+	// recordedFormatLevel is a lower bound of the level in the shard's KindFormatLevel row.
+	recordedFormatLevel uint32
 	// hasEvaluated is set if evaluateQueuedJobs has run since the last tick.
 	hasEvaluated bool
 	// rosterChange is the result of follow.Publisher.ProposeRoster until it is proposed.
@@ -285,6 +287,9 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	if environment.Sequence == 1 {
 		outcome.Mutations = append(outcome.Mutations, logentry.NewOriginMutation(environment.CommitTime))
 	} else if err := l.recordDiscontinuity(reader, proposal.position, environment.CommitTime, &outcome); err != nil {
+		return registry.Outcome{}, err
+	}
+	if err := l.recordFormatLevel(reader, &outcome); err != nil {
 		return registry.Outcome{}, err
 	}
 	entry := &logentry.Entry{

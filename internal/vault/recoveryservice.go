@@ -17,6 +17,7 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
 )
@@ -118,6 +119,15 @@ func readStateEpoch(ctx context.Context, shard *history.Shard, sequence uint64) 
 	return &recovery.Epoch, nil
 }
 
+// readFormatLevel returns the format level that the state at sequence requires.
+func readFormatLevel(ctx context.Context, shard *history.Shard, sequence uint64) (uint32, error) {
+	version, found, err := shard.GetVersion(ctx, logentry.SingletonKey(logentry.KindFormatLevel), sequence)
+	if !found {
+		return logentry.DecodeFormatLevel(nil), err
+	}
+	return logentry.DecodeFormatLevel(version.Value), nil
+}
+
 // findNewestInterval returns the zero value if no state of the shard is restorable.
 func findNewestInterval(shard *history.Shard) history.Interval {
 	if intervals := shard.ListIntervals(); len(intervals) > 0 {
@@ -156,11 +166,18 @@ func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, 
 	if offer.StateEpoch, err = readStateEpoch(ctx, shard, offer.GetPosition().GetSequence()); err != nil {
 		return nil, err
 	}
+	if offer.FormatLevel, err = readFormatLevel(ctx, shard, offer.GetPosition().GetSequence()); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ImportShard(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if level := transport.GetPeerFormatLevel(stream.Context()); level < offer.FormatLevel {
+		return nil, status.Errorf(codes.FailedPrecondition, "the history has format_level=%d, but the store or this vault node has format_level=%d; upgrade both",
+			offer.FormatLevel, level)
 	}
 	// After io.EOF from Send, Recv returns the stream's status.
 	if err := ignoreError(stream.Send(&nodepb.ImportShardRequest{Offer: offer}), io.EOF); err != nil {

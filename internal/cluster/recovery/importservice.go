@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/store"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // voterTimeout bounds an import's wait for the other voters.
@@ -57,8 +59,8 @@ func (s *importService) ImportShard(stream nodepb.RecoveryImportService_ImportSh
 	if offer.GetShardCount() != current.GetShardCount() || offer.GetShard() >= current.GetShardCount() {
 		return apierror.New(reasonPrecondition, "offer has shard=%d shard_count=%d, but the cluster has shard_count=%d", offer.GetShard(), offer.GetShardCount(), current.GetShardCount())
 	}
-	if offer.StateEpoch == nil {
-		return apierror.New(reasonPrecondition, "the offer of copy=%s has no state_epoch; upgrade that copy", caller.Copy)
+	if err := topology.RequireFormatLevel(current, cmp.Or(offer.GetFormatLevel(), logentry.FormatLevel)); err != nil {
+		return apierror.New(reasonPrecondition, "a member could misread the history of shard=%d: %v", offer.GetShard(), err)
 	}
 	group, placed := store.GetGroup(offer.Shard), current.Shards[offer.Shard]
 	m.groupMutexes[group].Lock()

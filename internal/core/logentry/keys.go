@@ -93,6 +93,9 @@ const (
 	// KindDiscontinuities has no further key bytes and holds a DiscontinuitiesRow. It shows a rollback to whoever has
 	// an earlier position, also after the log has been truncated.
 	KindDiscontinuities Kind = 0x48
+	// KindFormatLevel has no further key bytes and holds the highest format level whose rows the shard may have, as a varint.
+	// A history below level 6 has none.
+	KindFormatLevel Kind = 0x49
 )
 
 // FirstNonValidityKind bounds the kinds that a check reads: they are exactly those below it.
