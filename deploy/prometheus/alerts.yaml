@@ -185,3 +185,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The log that the vault has yet to archive fills half of its budget. Beyond the budget, history is lost.
+      - alert: TessalyBacklogDiscarded
+        expr: sum by (instance) (max_over_time(tessaly_store_discarded_entries[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The store has discarded entries that the vault lacks, and fewer than two zones keep them.

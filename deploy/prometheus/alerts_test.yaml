@@ -347,6 +347,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessaly_store_discarded_entries{instance="a1",shard="0"}', values: 0x32 1 0x6}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyBacklogDiscarded"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyBacklogDiscarded",alertstate="firing",instance="a1",severity="critical"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_store_discarded_entries{instance="a1",shard="0"}', values: 0x40}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TessalyBacklogDiscarded"}
+        eval_time: 33m
+        exp_samples: []
+
+  - interval: 1m
+    input_series:
       - {series: 'tessaly_store_backlog_bytes{instance="a1",shard="0"}', values: 300x40}
       - {series: 'tessaly_store_backlog_bytes{instance="a1",shard="1"}', values: 300x40}
       - {series: 'tessaly_store_backlog_budget_bytes{instance="a1"}', values: 1000x40}

@@ -78,7 +78,7 @@ func TestLoadNodeNamesTheCause(t *testing.T) {
 		{minimalNode + "[store]\nblock_cache_size = \"1GB\"\n", `size="1GB"`},
 		{minimalNode + "[store]\nblock_cache_size = \"99999999999TiB\"\n", `size="99999999999TiB"`},
 		{minimalNode + "[vault]\nbacklog_budget = 32\n", "vault.backlog_budget=32B"},
-		{minimalNode + "[vault]\nbacklog_budget = \"0B\"\n", "vault.backlog_budget=0B"},
+		{minimalNode + "[vault]\nbacklog_budget = \"1KiB\"\n", "vault.backlog_budget=1KiB"},
 		{minimalNode + "[store]\nminimum_free_space = \"10\"\n", "store.minimum_free_space=10B"},
 		{minimalNode + "[store]\nminimum_free_space = -1\n", "store.minimum_free_space=-1B"},
 		{minimalNode + "[raft]\nretained_log_size = 512\n", "raft.retained_log_size=512B"},

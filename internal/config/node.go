@@ -112,7 +112,7 @@ type Store struct {
 type Vault struct {
 	// Expected makes the store keep entries until the vault has archived them.
 	Expected bool `toml:"expected"`
-	// BacklogBudget bounds the log that is kept for that reason.
+	// BacklogBudget bounds the log that is kept for that reason. Zero follows the free disk space.
 	BacklogBudget ByteSize `toml:"backlog_budget"`
 	// MinimumRestoreRate is what a store applies of a restore in a second, unless it is overloaded. Zero follows its cores.
 	MinimumRestoreRate ByteSize `toml:"minimum_restore_rate"`
@@ -172,7 +172,6 @@ func DefaultNode() Node {
 			BlockCacheSize: 512 * MiB, MemtableSize: 64 * MiB, MinimumFreeSpace: GiB,
 			FlushInterval: Duration{30 * time.Second}, MaxTokenLifetime: Duration{90 * 24 * time.Hour},
 		},
-		Vault: Vault{BacklogBudget: 32 * GiB},
 
 		Placement: Placement{ReplaceStoreAfter: Duration{5 * time.Minute}},
 	}
@@ -283,8 +282,8 @@ func (n *Node) validateLimits() error {
 		return fmt.Errorf("raft.retained_log_size=%s, expected at least 64KiB", n.Raft.RetainedLogSize)
 	case n.Raft.SegmentSize < 64*KiB || n.Raft.SegmentSize > GiB:
 		return fmt.Errorf("raft.segment_size=%s, expected 64KiB to 1GiB", n.Raft.SegmentSize)
-	case n.Vault.BacklogBudget < MiB:
-		return fmt.Errorf("vault.backlog_budget=%s, expected at least 1MiB", n.Vault.BacklogBudget)
+	case n.Vault.BacklogBudget != 0 && n.Vault.BacklogBudget < MiB:
+		return fmt.Errorf("vault.backlog_budget=%s, expected 0 or at least 1MiB", n.Vault.BacklogBudget)
 	case n.Store.MinimumFreeSpace != 0 && n.Store.MinimumFreeSpace < MiB:
 		return fmt.Errorf("store.minimum_free_space=%s, expected 0 or at least 1MiB", n.Store.MinimumFreeSpace)
 	case n.Vault.MinimumRestoreRate != 0 && n.Vault.MinimumRestoreRate < 16*MiB:

@@ -45,6 +45,10 @@ func (n *node) listProblems() (problems []string) {
 		if shards := n.store.ListUnarchivedShards(); len(shards) > 0 {
 			problems = append(problems, fmt.Sprintf("no vault copy has archived the writes of shards %v within %s; see 'tessaly vault status'", shards, store.MaxArchiveDelay))
 		}
+		if shards := n.store.ListDiscardingShards(); len(shards) > 0 {
+			problems = append(problems, fmt.Sprintf("the backlog is full, so the store has discarded entries of shards %v that the vault lacks, and fewer "+
+				"than two zones keep them; bring the vault back, or add disk space", shards))
+		}
 	}
 	if n.store != nil && n.isLowOnSpace() {
 		problems = append(problems, fmt.Sprintf("the disk has less than store.minimum_free_space=%s", n.config.Store.MinimumFreeSpace))

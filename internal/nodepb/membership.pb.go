@@ -133,6 +133,8 @@ type ProbeResponse struct {
 	// backlogs is complete.
 	DescribesBacklogs bool        `protobuf:"varint,20,opt,name=describes_backlogs,json=describesBacklogs,proto3" json:"describes_backlogs,omitempty"`
 	Space             *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
+	// Absent unless the backlog of some store has outgrown its Raft log.
+	BacklogReport *BacklogReport `protobuf:"bytes,71,opt,name=backlog_report,json=backlogReport,proto3" json:"backlog_report,omitempty"`
 	// The provisional ones are those that the vault has reported to this store.
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
@@ -282,6 +284,13 @@ func (x *ProbeResponse) GetDescribesBacklogs() bool {
 func (x *ProbeResponse) GetSpace() *StoreSpace {
 	if x != nil {
 		return x.Space
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetBacklogReport() *BacklogReport {
+	if x != nil {
+		return x.BacklogReport
 	}
 	return nil
 }
@@ -754,14 +763,14 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1capi/tessaly/v1/cluster.proto\x1a\"internal/core/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x84\x02\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/nodepb/backlog.proto\x1a\x1capi/tessaly/v1/cluster.proto\x1a\"internal/core/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x84\x02\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12%\n" +
 	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12-\n" +
 	"\x12describe_positions\x182 \x01(\bR\x11describePositions\x12F\n" +
 	"\x0econtradictions\x18\n" +
-	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xe0\a\n" +
+	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xa7\b\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -783,7 +792,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\bbacklogs\x18\r \x03(\v2,.tessaly.node.v1.ProbeResponse.BacklogsEntryR\bbacklogs\x12!\n" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
 	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x121\n" +
-	"\x05space\x18( \x01(\v2\x1b.tessaly.node.v1.StoreSpaceR\x05space\x12F\n" +
+	"\x05space\x18( \x01(\v2\x1b.tessaly.node.v1.StoreSpaceR\x05space\x12E\n" +
+	"\x0ebacklog_report\x18G \x01(\v2\x1e.tessaly.node.v1.BacklogReportR\rbacklogReport\x12F\n" +
 	"\x0econtradictions\x18% \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12\x1f\n" +
 	"\vagreed_time\x18\x1e \x01(\x10R\n" +
 	"agreedTime\x12H\n" +
@@ -866,12 +876,13 @@ var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*Contradiction)(nil),              // 11: tessaly.node.v1.Contradiction
 	(*Node)(nil),                       // 12: tessaly.node.v1.Node
 	(*Topology)(nil),                   // 13: tessaly.node.v1.Topology
-	(*v1.DrainNodeRequest)(nil),        // 14: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),       // 15: tessaly.v1.RemoveNodeRequest
-	(*v1.SetVotersPerZoneRequest)(nil), // 16: tessaly.v1.SetVotersPerZoneRequest
-	(*logentry.Position)(nil),          // 17: tessaly.logentry.v1.Position
-	(*v1.GetNodeStatusRequest)(nil),    // 18: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),              // 19: tessaly.v1.NodeStatus
+	(*BacklogReport)(nil),              // 14: tessaly.node.v1.BacklogReport
+	(*v1.DrainNodeRequest)(nil),        // 15: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),       // 16: tessaly.v1.RemoveNodeRequest
+	(*v1.SetVotersPerZoneRequest)(nil), // 17: tessaly.v1.SetVotersPerZoneRequest
+	(*logentry.Position)(nil),          // 18: tessaly.logentry.v1.Position
+	(*v1.GetNodeStatusRequest)(nil),    // 19: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 20: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	11, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
@@ -880,31 +891,32 @@ var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	5,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
 	8,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
 	3,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
-	11, // 6: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
-	2,  // 7: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
-	9,  // 8: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
-	10, // 9: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	12, // 10: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	12, // 11: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	14, // 12: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	15, // 13: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	16, // 14: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
-	13, // 15: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 16: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	17, // 17: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 18: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	13, // 19: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	6,  // 20: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	18, // 21: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 22: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	13, // 23: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	13, // 24: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	19, // 25: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 6: tessaly.node.v1.ProbeResponse.backlog_report:type_name -> tessaly.node.v1.BacklogReport
+	11, // 7: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	2,  // 8: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
+	9,  // 9: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
+	10, // 10: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	12, // 11: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	12, // 12: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	15, // 13: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	16, // 14: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	17, // 15: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
+	13, // 16: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 17: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	18, // 18: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 19: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	13, // 20: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	6,  // 21: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	19, // 22: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 23: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	13, // 24: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	13, // 25: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	20, // 26: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -912,6 +924,7 @@ func file_internal_nodepb_membership_proto_init() {
 	if File_internal_nodepb_membership_proto != nil {
 		return
 	}
+	file_internal_nodepb_backlog_proto_init()
 	file_internal_nodepb_topology_proto_init()
 	file_internal_nodepb_membership_proto_msgTypes[6].OneofWrappers = []any{
 		(*TopologyChange_AddNode)(nil),

@@ -30,8 +30,6 @@ type archiveLag struct {
 type commitSample struct {
 	time     time.Duration
 	sequence uint64
-	// committedBytes is retention.committedBytes.
-	committedBytes int64
 }
 
 // update returns a lower bound for the age of the oldest entry that is not archived.
@@ -48,16 +46,6 @@ func (l *archiveLag) update(latest commitSample, archivedSequence uint64) (delay
 	return delay
 }
 
-// findArchivedSample returns the newest sample whose entries are all archived.
-func (l *archiveLag) findArchivedSample(archivedSequence uint64) (commitSample, bool) {
-	for _, sample := range slices.Backward(l.samples) {
-		if sample.sequence <= archivedSequence {
-			return sample, true
-		}
-	}
-	return commitSample{}, false
-}
-
 // trackVault updates the lags, and the quota and the pacing that depend on them.
 func (s *Store) trackVault(now time.Duration) {
 	if s.options.ArchiveCopyCount == 0 {
@@ -65,21 +53,15 @@ func (s *Store) trackVault(now time.Duration) {
 	}
 	s.vaultNodes.removeSilentNodes(now)
 	var bulkDelay time.Duration
-	var unarchivedBytes int64
 	replicas := s.listReplicas()
 	for _, replica := range replicas {
 		state, committed, archived := &replica.retention, replica.committed.Load().GetPosition(), s.archive.findArchivedSequence(replica.shard, 1)
-		latest := commitSample{time: now, sequence: committed.GetSequence(), committedBytes: state.committedBytes.Load()}
+		latest := commitSample{time: now, sequence: committed.GetSequence()}
 		state.lag.update(latest, archived)
-		if sample, found := state.lag.findArchivedSample(archived); found {
-			unarchivedBytes += latest.committedBytes - sample.committedBytes
-		} else {
-			unarchivedBytes += state.backlogBytes.Load()
-		}
 		latest.sequence = min(latest.sequence, state.bulkSequence.Load())
 		bulkDelay = max(bulkDelay, state.bulkLag.update(latest, s.vaultNodes.findSlowestSequence(now, replica.shard, committed)))
 	}
-	s.updateHistoryQuota(now, len(replicas), unarchivedBytes)
+	s.updateHistoryQuota(now, replicas)
 	if err := s.history.saveRefusals(s.options.FS, s.options.DataDirectory); err != nil {
 		s.options.Logger.Warn("the principals that fill the vault were not saved", "file", refusalsFileName, "error", err)
 	}

@@ -60,7 +60,7 @@ func (c *logCursor) readNext() ([][]byte, error) {
 	return entries, nil
 }
 
-// readNextOrSaved is readNext that also returns the entries that were saved before a snapshot replaced them.
+// readNextOrSaved is readNext that also returns the entries that were saved before they left the log.
 func (c *logCursor) readNextOrSaved() ([][]byte, error) {
 	entries, logErr := c.readNext()
 	if !errors.Is(logErr, errTruncated) {

@@ -1,26 +1,16 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tessaly/registry/internal/base/durable"
 )
 
-const (
-	// The vault's backlog leaves a fifth of the disk to ordinary writes, or maxReservedDiskBytes if that is less.
-	reservedDiskDivisor  = 5
-	maxReservedDiskBytes = 8 << 30
-	// maxArchiveCopies bounds the vault copies whose acknowledgements a store remembers.
-	maxArchiveCopies = 64
-)
+// maxArchiveCopies bounds the vault copies whose acknowledgements a store remembers.
+const maxArchiveCopies = 64
 
 // archiveAcknowledgements holds what each vault copy has made durable. It is not persisted: a restarted
 // store keeps its log until the copies acknowledge again. The zero value is ready to use.
@@ -45,6 +35,15 @@ func (a *archiveAcknowledgements) record(copyName string, sequences map[uint32]u
 	}
 	maps.Copy(a.sequences[copyName], sequences)
 	return nil
+}
+
+// forgetAfter lowers every copy's acknowledgement of a shard to sequence.
+func (a *archiveAcknowledgements) forgetAfter(shard uint32, sequence uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, sequences := range a.sequences {
+		sequences[shard] = min(sequences[shard], sequence)
+	}
 }
 
 // findArchivedSequence returns the highest sequence that copyCount copies have acknowledged.
@@ -74,8 +73,14 @@ type retention struct {
 	lag, bulkLag archiveLag
 	// bulkSequence is the last entry of an import or restore that this store has proposed.
 	bulkSequence atomic.Uint64
-	// committedBytes is the size of the entries that have committed since the replica was opened.
-	committedBytes atomic.Int64
+	sizes        committedSizes
+	// fullAtBytes is the value of backlogState.committedBytes at which the shard's voters have no room left, or nil if that is unknown.
+	fullAtBytes atomic.Pointer[int64]
+	// saveMutex serializes the changes of savedSequence and isDestroyed with the files that they stand for.
+	saveMutex   sync.Mutex
+	isDestroyed bool
+	// savedSequence is the last entry that has been copied to the saved log, which may have deleted it since.
+	savedSequence atomic.Uint64
 	// replayBound caches the result of findReplayBound.
 	replayBound atomic.Pointer[replayBound]
 }
@@ -136,88 +141,9 @@ func (s *Store) HasUnarchivedLog(shard uint32) bool {
 	return isReplaying || firstIndex <= committed.GetIndex() && archived < committed.GetPosition().GetSequence()
 }
 
-// getLogBudget returns the part of the backlog budget that the saved entries leave to the Raft log.
-func (s *Store) getLogBudget() int64 {
-	return max(s.backlogBudgetBytes.Load()-s.savedLog.countBytes(), 0)
-}
-
-// saveUnarchivedLog durably copies the committed entries that the vault lacks out of the Raft log, which a snapshot
-// is about to replace. It skips those that are saved already, and stops at the backlog budget.
-func (r *replica) saveUnarchivedLog() error {
-	s := r.store
-	if s.options.ArchiveCopyCount == 0 {
-		return nil
-	}
-	cursor := &logCursor{replica: r}
-	for last := r.committed.Load().GetPosition().GetSequence(); ; {
-		// Acknowledgements and truncation continue meanwhile.
-		retained, err := r.findFirstSequence()
-		if err != nil {
-			return err
-		}
-		first := max(cursor.sequence, retained, s.savedLog.getLastSequence(r.shard)+1, s.archive.findArchivedSequence(r.shard, s.options.ArchiveCopyCount)+1)
-		if first > last {
-			return nil
-		} else if first != cursor.sequence {
-			cursor = &logCursor{replica: r, sequence: first}
-		}
-		entries, err := cursor.readNext()
-		if errors.Is(err, errTruncated) {
-			cursor = &logCursor{replica: r, sequence: first + 1}
-			continue
-		} else if err != nil {
-			return err
-		}
-		maxBytes := min(s.getLogBudget(), s.countSpareBytes())
-		if isSaved, err := s.savedLog.add(r.shard, first, entries, maxBytes); err != nil {
-			return err
-		} else if !isSaved {
-			r.logger.Warn("unarchived entries exceed the backlog budget, so a snapshot will discard them",
-				"first_sequence", first, "last_sequence", last, "remaining_budget_bytes", maxBytes)
-			return nil
-		}
-	}
-}
-
-// trimSavedEntries removes the saved entries that the vault has, and the oldest ones beyond the backlog budget.
-func (s *Store) trimSavedEntries(shard uint32) error {
-	archived := s.archive.findArchivedSequence(shard, s.options.ArchiveCopyCount)
-	excessBytes := s.savedLog.countBytes() - s.backlogBudgetBytes.Load()
-	return s.savedLog.removeFiles(shard, func(file savedFile) bool {
-		if file.lastSequence > archived && excessBytes <= 0 && s.options.ArchiveCopyCount > 0 {
-			return false
-		}
-		excessBytes -= file.size
-		return true
-	})
-}
-
-func (r *replica) removeSavedEntries() error {
-	saved := r.store.savedLog
-	if len(saved.listFiles(r.shard)) == 0 {
-		return nil
-	}
-	return errors.Join(saved.removeFiles(r.shard, func(savedFile) bool { return true }), durable.SyncDirectory(saved.fs, saved.directory))
-}
-
-// updateBacklogBudget also records the free space.
-func (s *Store) updateBacklogBudget() {
-	budgetBytes, err := s.computeBacklogBudget(s.host.Status().LogBytes + s.savedLog.countBytes())
-	if err != nil {
-		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
-		budgetBytes = s.options.BacklogBudgetBytes
-	}
-	s.backlogBudgetBytes.Store(budgetBytes)
-}
-
 // advanceTruncationLimits updates every replica's limit. After an error the log is kept for longer.
 func (s *Store) advanceTruncationLimits() {
 	s.updateBacklogBudget()
-	for _, shard := range s.savedLog.listShards() {
-		if err := s.trimSavedEntries(shard); err != nil {
-			s.options.Logger.Error("saved entries were not removed", "shard", shard, "error", err)
-		}
-	}
 	for _, replica := range s.listReplicas() {
 		replica.proposals.removeBefore(replica.getFirstIndex())
 		if err := replica.advanceTruncationLimit(s.getLogBudget()); err != nil && s.running.Err() == nil {
@@ -226,39 +152,13 @@ func (s *Store) advanceTruncationLimits() {
 	}
 }
 
-// countSpareBytes returns the free disk space that the backlog may still take.
-func (s *Store) countSpareBytes() int64 {
-	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
-	if err != nil {
-		return math.MaxInt64 // Maintenance reports the error.
-	}
-	return s.computeSpareBytes(usage)
-}
-
-// computeSpareBytes is negative if the backlog has to shrink. It excludes ReserveBytes, so that the backlog never stops writes.
-func (s *Store) computeSpareBytes(usage vfs.DiskUsage) int64 {
-	return int64(usage.AvailBytes) - s.options.ReserveBytes - int64(min(usage.TotalBytes/reservedDiskDivisor, maxReservedDiskBytes))
-}
-
-// GetFreeBytes returns the free space of the data directory's disk as of the last second, or math.MaxInt64
-// if that is unknown. It performs no I/O.
-func (s *Store) GetFreeBytes() int64 { return s.freeBytes.Load() }
-
-// computeBacklogBudget also records the free space. logBytes includes the saved entries.
-func (s *Store) computeBacklogBudget(logBytes int64) (int64, error) {
-	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return s.options.BacklogBudgetBytes, nil
-	} else if err != nil {
-		return 0, fmt.Errorf("read disk usage: directory=%s: %w", s.options.DataDirectory, err)
-	}
-	s.freeBytes.Store(int64(usage.AvailBytes))
-	return max(min(s.options.BacklogBudgetBytes, logBytes+s.computeSpareBytes(usage)), 0), nil
+// canTruncate is false for a replica that has not started, whose log may not match its state yet, and for a retired one.
+func (r *replica) canTruncate() bool {
+	return r.applier.applied.get().GetIndex() > 0 && r.raft.IsVerified()
 }
 
 func (r *replica) advanceTruncationLimit(budgetBytes int64) error {
-	// The log of a replica that has not started may not match its state yet, and a retired one must keep its log.
-	if r.applier.applied.get().GetIndex() == 0 || !r.raft.IsVerified() {
+	if !r.canTruncate() {
 		return nil
 	}
 	limit, err := r.store.db.ReadDurableIndex(r.shard)
@@ -266,26 +166,46 @@ func (r *replica) advanceTruncationLimit(budgetBytes int64) error {
 		return err
 	}
 	if r.store.options.ArchiveCopyCount > 0 {
-		if err := r.updateArchivedIndex(); err != nil {
+		if limit, err = r.limitTruncationForVault(limit, budgetBytes); err != nil {
 			return err
 		}
-		limit = min(limit, max(r.retention.archivedIndex, r.raft.FindRetentionIndex(budgetBytes)))
-		r.retention.backlogBytes.Store(r.estimateBacklogBytes())
 	}
 	r.retention.truncatableIndex.Store(limit)
 	return nil
 }
 
-// estimateBacklogBytes assumes that the retained Raft entries are of equal size.
-func (r *replica) estimateBacklogBytes() (byteCount int64) {
-	for _, file := range r.store.savedLog.listFiles(r.shard) {
-		byteCount += file.size
+// limitTruncationForVault lowers limit to the entries that are archived or saved, or that lie outside the newest budgetBytes of the log.
+func (r *replica) limitTruncationForVault(limit uint64, budgetBytes int64) (uint64, error) {
+	if err := r.updateArchivedIndex(); err != nil {
+		return 0, err
 	}
+	committed, securedIndex := r.committed.Load(), r.retention.archivedIndex
+	if saved := r.retention.savedSequence.Load(); saved > r.retention.archivedSequence {
+		index, _, err := r.findProposal(committed, securedIndex+1, saved+1)
+		if err != nil {
+			return 0, err
+		}
+		securedIndex = index - 1
+	}
+	r.retention.backlogBytes.Store(r.estimateBacklogBytes(securedIndex))
+	if limit = min(limit, max(securedIndex, r.raft.FindRetentionIndex(budgetBytes))); limit <= securedIndex {
+		return limit, nil
+	}
+	_, endSequence, err := r.findProposal(committed, limit+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return limit, r.recordLogDiscard(endSequence)
+}
+
+// estimateBacklogBytes adds the log after securedIndex to the saved entries. It assumes that the retained Raft entries are of equal size.
+func (r *replica) estimateBacklogBytes(securedIndex uint64) int64 {
+	byteCount := r.store.savedLog.countBytesAfter(r.shard, 0)
 	first, end := r.getFirstIndex(), r.committed.Load().GetIndex()+1
 	if first >= end {
 		return byteCount
 	}
-	unarchivedCount := end - max(r.retention.archivedIndex+1, first)
+	unarchivedCount := end - min(max(securedIndex+1, first), end)
 	return byteCount + int64(float64(r.raft.LogBytes())*float64(unarchivedCount)/float64(end-first))
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -32,6 +33,16 @@ func (l *savedLog) extendRun(shard uint32, start uint64) uint64 {
 	return start
 }
 
+// findNextSequence returns the lowest saved entry from sequence on, or math.MaxUint64.
+func (l *savedLog) findNextSequence(shard uint32, sequence uint64) uint64 {
+	for _, file := range l.listFiles(shard) {
+		if file.lastSequence >= sequence {
+			return max(file.firstSequence, sequence)
+		}
+	}
+	return math.MaxUint64
+}
+
 // sendSavedEntries is PullEntries for a result of describeSavedShards.
 func (s *Store) sendSavedEntries(request *nodepb.PullEntriesRequest, stream nodepb.FeedService_PullEntriesServer) error {
 	shard, sequence := request.GetShard(), request.GetFirstSequence()
@@ -39,6 +50,8 @@ func (s *Store) sendSavedEntries(request *nodepb.PullEntriesRequest, stream node
 		if sequence = max(sequence, s.savedLog.extendRun(shard, required+1)); sequence > required {
 			return status.Errorf(codes.OutOfRange, "shard=%d lacks required_sequence=%d", shard, required)
 		}
+	} else if request.GetSkipsMissingEntries() {
+		sequence = s.savedLog.findNextSequence(shard, sequence)
 	}
 	for {
 		entries, err := s.savedLog.readEntries(shard, sequence)

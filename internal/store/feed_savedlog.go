@@ -38,12 +38,15 @@ func (f savedFile) formatName() string {
 	return fmt.Sprintf(savedNameFormat, f.shard, f.firstSequence, f.lastSequence)
 }
 
-// savedLog holds the committed entries that the vault lacked when a snapshot replaced their Raft log. It is safe
-// for concurrent use, but one shard's calls of add must not overlap.
+func (f savedFile) getRun() sequenceRun { return sequenceRun{f.firstSequence, f.lastSequence + 1} }
+
+// savedLog holds the committed entries that the vault lacked when they left the Raft log. It is safe for concurrent use.
 type savedLog struct {
 	fs                       vfs.FS
 	dataDirectory, directory string
 
+	// addMutex serializes add.
+	addMutex sync.Mutex
 	// mutex is never held during I/O. Each shard's files are disjoint, in sequence order, and never modified in place.
 	mutex     sync.Mutex
 	files     map[uint32][]savedFile
@@ -107,6 +110,28 @@ func (l *savedLog) countBytes() int64 {
 	return l.byteCount
 }
 
+// countBytesAfter returns the size of the shard's files that end after sequence.
+func (l *savedLog) countBytesAfter(shard uint32, sequence uint64) (byteCount int64) {
+	for _, file := range l.listFiles(shard) {
+		if file.lastSequence > sequence {
+			byteCount += file.size
+		}
+	}
+	return byteCount
+}
+
+// listRuns returns the shard's oldest maxRunCount runs of consecutive entries.
+func (l *savedLog) listRuns(shard uint32, maxRunCount int) (runs []sequenceRun) {
+	for _, file := range l.listFiles(shard) {
+		if last := len(runs) - 1; last >= 0 && runs[last].end == file.firstSequence {
+			runs[last].end = file.lastSequence + 1
+		} else if len(runs) < maxRunCount {
+			runs = append(runs, file.getRun())
+		}
+	}
+	return runs
+}
+
 // getLastSequence returns the shard's newest saved entry, or zero.
 func (l *savedLog) getLastSequence(shard uint32) uint64 {
 	if files := l.listFiles(shard); len(files) > 0 {
@@ -115,9 +140,15 @@ func (l *savedLog) getLastSequence(shard uint32) uint64 {
 	return 0
 }
 
-// add durably saves entries, which must follow getLastSequence. If they need more than maxBytes, it saves nothing
+// add durably saves those of the entries that follow getLastSequence. If they need more than maxBytes, it saves nothing
 // and returns false.
 func (l *savedLog) add(shard uint32, firstSequence uint64, entries [][]byte, maxBytes int64) (isSaved bool, err error) {
+	l.addMutex.Lock()
+	defer l.addMutex.Unlock()
+	savedCount := min(max(l.getLastSequence(shard)+1, firstSequence)-firstSequence, uint64(len(entries)))
+	if firstSequence, entries = firstSequence+savedCount, entries[savedCount:]; len(entries) == 0 {
+		return true, nil
+	}
 	content := encodeVersioned(nil, savedFormatVersion, &nodepb.EntryBatch{Entries: entries})
 	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 	file := savedFile{shard: shard, firstSequence: firstSequence, lastSequence: firstSequence + uint64(len(entries)) - 1, size: int64(len(content))}
@@ -147,7 +178,9 @@ func (l *savedLog) readEntries(shard uint32, sequence uint64) ([][]byte, error) 
 	}
 	file := files[index]
 	entries, err := l.readFile(file)
-	if errors.Is(err, errDamagedFile) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(l.listFiles(shard), file) {
+		return nil, nil // It has just been removed.
+	} else if errors.Is(err, errDamagedFile) || errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, l.removeFiles(shard, func(other savedFile) bool { return other == file }))
 	}
 	if err != nil {
@@ -181,16 +214,19 @@ func (l *savedLog) readFile(file savedFile) ([][]byte, error) {
 // removeFiles deletes the shard's files that isObsolete selects, which it calls in sequence order. A file that
 // survives a crash or an error is found again by openSavedLog.
 func (l *savedLog) removeFiles(shard uint32, isObsolete func(savedFile) bool) (err error) {
-	var kept, removed []savedFile
+	var removed []savedFile
 	l.mutex.Lock()
 	for _, file := range l.files[shard] {
 		if isObsolete(file) {
 			removed, l.byteCount = append(removed, file), l.byteCount-file.size
-		} else {
-			kept = append(kept, file)
 		}
 	}
-	l.files[shard] = kept
+	if len(removed) > 0 {
+		l.files[shard] = slices.DeleteFunc(slices.Clone(l.files[shard]), func(file savedFile) bool {
+			_, isRemoved := slices.BinarySearchFunc(removed, file, func(left, right savedFile) int { return cmp.Compare(left.firstSequence, right.firstSequence) })
+			return isRemoved
+		})
+	}
 	l.mutex.Unlock()
 	for _, file := range removed {
 		err = errors.Join(err, l.fs.RemoveAll(l.fs.PathJoin(l.directory, file.formatName())))

@@ -51,6 +51,9 @@ func TestSnapshotKeepsTheUnarchivedLogThroughAPowerLoss(t *testing.T) {
 	requireCode(t, codes.OutOfRange, err)
 	require.EqualValues(t, 1, follower.findRunStart(last))
 	require.Greater(t, follower.findRunStart(head), saved+1)
+	for first, expected := range map[uint64]uint64{last / 2: last / 2, saved + 1: follower.findRunStart(head)} {
+		require.Equal(t, expected, follower.findStreamStart(&nodepb.PullEntriesRequest{FirstSequence: first, SkipsMissingEntries: true}))
+	}
 
 	follower.acknowledgeArchive("a", head)
 	follower.acknowledgeArchive("b", head)
@@ -59,8 +62,12 @@ func TestSnapshotKeepsTheUnarchivedLogThroughAPowerLoss(t *testing.T) {
 
 // findRunStart returns the first sequence of a stream that must include requiredSequence.
 func (n *testNode) findRunStart(requiredSequence uint64) uint64 {
+	return n.findStreamStart(&nodepb.PullEntriesRequest{FirstSequence: 1, RequiredSequence: requiredSequence})
+}
+
+func (n *testNode) findStreamStart(request *nodepb.PullEntriesRequest) uint64 {
 	t := n.cluster.t
-	stream, err := n.feed.PullEntries(newContext(t), &nodepb.PullEntriesRequest{FirstSequence: 1, RequiredSequence: requiredSequence})
+	stream, err := n.feed.PullEntries(newContext(t), request)
 	require.NoError(t, err)
 	batch, err := stream.Recv()
 	if batch.GetNextBatchSize() > 0 {
@@ -75,13 +82,13 @@ func (n *testNode) findRunStart(requiredSequence uint64) uint64 {
 func TestSavedEntriesKeepToTheBacklogBudget(t *testing.T) {
 	t.Parallel()
 	var budgetBytes int64
-	_, follower, last := replaceUnarchivedLog(t, &budgetBytes)
+	_, follower, _ := replaceUnarchivedLog(t, &budgetBytes)
 	require.Greater(t, follower.store.savedLog.countBytes(), int64(3<<20))
 	follower.stop()
 	budgetBytes = 2 << 20
 	follower.start()
 	waitUntil(t, "the saved entries fit the budget", func() bool { return follower.store.savedLog.countBytes() <= budgetBytes })
-	require.GreaterOrEqual(t, follower.store.savedLog.getLastSequence(0), last)
+	require.EqualValues(t, 1, follower.store.savedLog.listFiles(0)[0].firstSequence, "the entries that continue the vault's history stay")
 	require.True(t, follower.store.HasUnarchivedLog(0))
 }
 

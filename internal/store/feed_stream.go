@@ -61,6 +61,12 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 			return status.Errorf(codes.OutOfRange, "shard=%d lacks required_sequence=%d", replica.shard, required)
 		}
 		feed.cursor.sequence = max(feed.cursor.sequence, start)
+	} else if request.GetSkipsMissingEntries() {
+		logStart, err := replica.findFirstSequence()
+		if err != nil {
+			return convertReadError(err)
+		}
+		feed.cursor.sequence = min(max(feed.cursor.sequence, logStart), s.store.savedLog.findNextSequence(replica.shard, feed.cursor.sequence))
 	}
 	pollInterval := min(max(time.Duration(request.GetPollInterval()), minPollInterval), maxPollInterval)
 	for {

@@ -162,8 +162,14 @@ func TestLogIsTruncatedBeyondBacklogBudget(t *testing.T) {
 		options.ArchiveCopyCount, options.BacklogBudgetBytes = 2, 1<<20
 	})
 	leader := cluster.waitForLeader(0)
-	cluster.writeUntilTruncated(leader, leader.createAccounts("account", 40))
-	require.Greater(t, leader.getRaft().LogBytes(), int64(512<<10))
+	last := leader.createAccounts("account", 80)
+	waitUntil(t, "the log is truncated", func() bool {
+		leader.write(buildUpdateDocument("account/0", 0, buildDocument(8<<10)))
+		first, err := leader.store.getReplica(0).findFirstSequence()
+		return err == nil && first > last
+	})
+	require.Greater(t, leader.getRaft().LogBytes()+leader.store.savedLog.countBytes(), int64(512<<10))
+	require.LessOrEqual(t, leader.store.savedLog.countBytes(), int64(1<<20))
 }
 
 func TestSnapshotsAndDescription(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 type vaultNodeTable struct {
 	mutex sync.Mutex
 	nodes map[string]vaultNodeReport
+	// selectedShards is that of the node that findSpace has last selected.
+	selectedShards map[uint32]shardProgress
 }
 
 type vaultNodeReport struct {
@@ -91,25 +93,39 @@ func (t *vaultNodeTable) hasOnlyOneCopy() bool {
 	return len(t.nodes) > 0
 }
 
-// findSpace returns the median space of the copies, and of two the larger, so that one small or faulty copy refuses no write.
-func (t *vaultNodeTable) findSpace() (space archiveSpace, isReported bool) {
+// findSpace selects each copy's fullest node, and of those the median, or of two the emptier, so that one small or faulty copy
+// refuses no write. A node's space already excludes the entries through its heads. pendingBytes is the size of the later ones,
+// which countBytesAfter supplies. Without a recent report, it is that of the node that was selected last.
+func (t *vaultNodeTable) findSpace(countBytesAfter func(shard uint32, sequence uint64) int64) (space archiveSpace, pendingBytes int64, isReported bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	byCopy := map[string]archiveSpace{}
-	for _, report := range t.nodes {
-		reported := archiveSpace{
-			usableBytes:        int64(min(report.space.GetUsableBytes(), maxReportedBytes)),
-			totalBytesPerShard: int64(min(report.space.GetTotalBytes(), maxReportedBytes)) / int64(max(len(report.shards), 1)),
+	countPendingBytes := func(shards map[uint32]shardProgress) (byteCount int64) {
+		for shard, head := range shards {
+			byteCount += countBytesAfter(shard, head.sequence)
 		}
-		if fullest, found := byCopy[report.copyName]; report.space != nil && (!found || reported.usableBytes < fullest.usableBytes) {
-			byCopy[report.copyName] = reported
+		return byteCount
+	}
+	type candidate struct {
+		report                    vaultNodeReport
+		usableBytes, pendingBytes int64
+	}
+	compareRemaining := func(left, right candidate) int {
+		return cmp.Compare(left.usableBytes-left.pendingBytes, right.usableBytes-right.pendingBytes)
+	}
+	byCopy := map[string]candidate{}
+	for _, report := range t.nodes {
+		node := candidate{report, int64(min(report.space.GetUsableBytes(), maxReportedBytes)), countPendingBytes(report.shards)}
+		if fullest, found := byCopy[report.copyName]; report.space != nil && (!found || compareRemaining(node, fullest) < 0) {
+			byCopy[report.copyName] = node
 		}
 	}
 	if len(byCopy) == 0 {
-		return archiveSpace{}, false
+		return archiveSpace{}, countPendingBytes(t.selectedShards), false
 	}
-	spaces := slices.SortedFunc(maps.Values(byCopy), func(left, right archiveSpace) int { return cmp.Compare(right.usableBytes, left.usableBytes) })
-	return spaces[(len(spaces)-1)/2], true
+	median := slices.SortedFunc(maps.Values(byCopy), compareRemaining)[len(byCopy)/2]
+	t.selectedShards = median.report.shards
+	totalBytes := int64(min(median.report.space.GetTotalBytes(), maxReportedBytes))
+	return archiveSpace{median.usableBytes, totalBytes / int64(max(len(median.report.shards), 1))}, median.pendingBytes, true
 }
 
 // findSlowestSequence returns the lowest head among the nodes that follow the shard, or math.MaxUint64 if none does.

@@ -15,7 +15,6 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 const (
@@ -34,6 +33,8 @@ const (
 	scarceSpaceFactor      = 2
 	scarceOverdraftDivisor = 16
 	exhaustedSpaceFactor   = 6
+	// The last scarceBacklogDivisor-th of the backlog is kept for small operations, and for principals that have written little.
+	scarceBacklogDivisor = 16
 )
 
 // historyQuota keeps one principal from using up the vault's space or the backlog budget, after which the history of
@@ -63,6 +64,8 @@ type historyState struct {
 	// isReported means that space is recent.
 	isReported   bool
 	replicaCount int
+	// pendingBytes is the size of the store's entries that have yet to take a part of space.
+	pendingBytes int64
 	// unarchivedBytes is the size of the store's entries that no copy has. The store keeps at most backlogLimitBytes.
 	unarchivedBytes, backlogLimitBytes int64
 }
@@ -137,12 +140,13 @@ func (q *historyQuota) addBytes(principal string, byteCount int64) {
 	}
 	usage.excessBytes += byteCount
 	usage.overdraftBytes += byteCount
+	q.state.pendingBytes += byteCount
 	q.state.unarchivedBytes += byteCount
 	q.classifyUsage(usage)
 }
 
 func (s historyState) computeRemainingBytes() int64 {
-	return max(s.space.usableBytes-s.unarchivedBytes, 0)
+	return max(s.space.usableBytes-s.pendingBytes, 0)
 }
 
 func (s historyState) computeSustainableBytes(duration time.Duration) int64 {
@@ -214,36 +218,64 @@ func (q *historyQuota) updateState(now time.Duration, state historyState) {
 	maps.DeleteFunc(q.groupsByToken, func(_, group string) bool { return q.principals[group] == nil })
 }
 
-// getShortage returns which of the principal's operations must be refused.
+// getShortage returns which of the principal's operations must be refused for the vault's space.
 func (q *historyQuota) getShortage(principal string) registry.HistoryShortage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	usage, remainingBacklogBytes := cmp.Or(q.principals[principal], new(historyUsage)), max(q.state.backlogLimitBytes-q.state.unarchivedBytes, 0)
+	usage := cmp.Or(q.principals[principal], new(historyUsage))
 	switch {
 	case usage.isFillingVault:
 		return registry.HistoryShortage{IsFillingVault: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
 	case usage.overdraftBytes >= max(q.state.computeRemainingBytes()/overdraftDivisor, minRefusedExcessBytes), q.isTooScarceForLargeOperations(usage):
 		// The first holds if the vault is absent or full, and by its last report the backlog is about to exceed its space.
 		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: q.state.computeRemainingBytes()}
-	case min(usage.excessBytes, q.state.unarchivedBytes) >= max(remainingBacklogBytes, minRefusedExcessBytes):
-		return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: remainingBacklogBytes}
 	}
 	return registry.HistoryShortage{}
 }
 
+// getBacklogShortage is getShortage for a shard whose voters can keep roomBytes more for the vault.
+func (q *historyQuota) getBacklogShortage(principal string, roomBytes int64) registry.HistoryShortage {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	usage := q.principals[principal]
+	if usage == nil || roomBytes > max(q.state.backlogLimitBytes/scarceBacklogDivisor, minRefusedExcessBytes) ||
+		min(usage.excessBytes, q.state.unarchivedBytes) < max(roomBytes, minRefusedExcessBytes) {
+		return registry.HistoryShortage{}
+	}
+	return registry.HistoryShortage{IsFillingBacklog: true, ExcessBytes: usage.excessBytes, RemainingBytes: roomBytes}
+}
+
+// getHistoryShortage returns which of a principal's operations the shard must refuse.
+func (r *replica) getHistoryShortage(principal string, tokenGroup uint64) registry.HistoryShortage {
+	history := &r.store.history
+	charged := history.selectChargedPrincipal(principal, tokenGroup)
+	return cmp.Or(history.getShortage(charged), history.getBacklogShortage(charged, r.countBacklogRoom()))
+}
+
 // recordHistoryGrowth counts entries that have committed.
 func (r *replica) recordHistoryGrowth(entries []*logentry.Entry) {
-	if r.store.options.ArchiveCopyCount > 0 {
-		r.retention.committedBytes.Add(r.store.history.recordEntries(entries))
+	if r.store.options.ArchiveCopyCount > 0 && len(entries) > 0 {
+		byteCount := r.store.history.recordEntries(entries)
+		r.retention.sizes.recordRun(sequenceRun{entries[0].GetSequence(), entries[len(entries)-1].GetSequence() + 1}, byteCount)
+		r.store.backlog.committedBytes.Add(byteCount)
 	}
 }
 
-func (s *Store) updateHistoryQuota(now time.Duration, replicaCount int, unarchivedBytes int64) {
-	state := historyState{
-		replicaCount: replicaCount, unarchivedBytes: unarchivedBytes,
-		// The log keeps its newest part whatever the budget is.
-		backlogLimitBytes: max(s.backlogBudgetBytes.Load(), cmp.Or(s.options.Raft.RetainedLogBytes, multiraft.DefaultRetainedLogBytes)),
+func (s *Store) updateHistoryQuota(now time.Duration, replicas []*replica) {
+	// The log keeps its newest part whatever the budget is.
+	state := historyState{replicaCount: len(replicas), backlogLimitBytes: max(s.backlogBudgetBytes.Load(), s.getLogLimit())}
+	for _, replica := range replicas {
+		state.unarchivedBytes += replica.countBytesAfter(s.archive.findArchivedSequence(replica.shard, 1))
 	}
-	state.space, state.isReported = s.vaultNodes.findSpace()
+	state.space, state.pendingBytes, state.isReported = s.vaultNodes.findSpace(func(shard uint32, head uint64) int64 {
+		replica := s.getReplica(shard)
+		if replica == nil {
+			return 0
+		} else if head == 0 {
+			// A new copy gets no more entries than the stores have.
+			return min(replica.countBytesAfter(0), replica.retention.backlogBytes.Load())
+		}
+		return replica.countBytesAfter(head)
+	})
 	s.history.updateState(now, state)
 }

@@ -28,7 +28,7 @@ type simulatedVault struct {
 
 func (v *simulatedVault) advanceOneStep() {
 	v.now += simulatedStepSeconds * time.Second
-	v.quota.updateState(v.now, historyState{space: v.space, isReported: true, replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+	v.quota.updateState(v.now, historyState{space: v.space, isReported: true, replicaCount: 1, backlogLimitBytes: unlimitedBytes})
 }
 
 func (v *simulatedVault) tryWrite(principal string, byteCount int64) (isAdmitted bool) {
@@ -60,7 +60,7 @@ func TestFloodIsRefusedUntilTheVaultHasSpaceAgain(t *testing.T) {
 		require.Greater(t, vault.space.usableBytes, int64(initialBytes/4))
 	}
 	require.False(t, vault.tryWrite("token:flood", 1))
-	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: unlimitedBytes})
 	require.False(t, vault.tryWrite("token:flood", 1), "while the vault is absent")
 	vault.space.usableBytes += initialBytes
 	vault.advanceOneStep()
@@ -83,13 +83,14 @@ func TestSpaceIsThatOfTheMedianCopysFullestNode(t *testing.T) {
 			Heads: map[uint32]*logentry.Position{0: nil, 1: nil}, Space: &nodepb.ArchiveSpace{UsableBytes: usableBytes, TotalBytes: 2000},
 		})
 	}
-	space, _ := table.findSpace()
+	countNoBytes := func(uint32, uint64) int64 { return 0 }
+	space, _, _ := table.findSpace(countNoBytes)
 	require.Equal(t, archiveSpace{usableBytes: 500, totalBytesPerShard: 1000}, space)
 	delete(table.nodes, "a/a1")
-	space, _ = table.findSpace()
+	space, _, _ = table.findSpace(countNoBytes)
 	require.EqualValues(t, 500, space.usableBytes, "without the largest copy")
 	table.removeSilentNodes(copyContactTimeout)
-	_, isReported := table.findSpace()
+	_, _, isReported := table.findSpace(countNoBytes)
 	require.False(t, isReported)
 }
 
@@ -192,7 +193,7 @@ func TestFloodDoesNotGetAnEarlierWriterRefused(t *testing.T) {
 func TestLargeWritesAreJudgedByTheLastReportOfAnAbsentVault(t *testing.T) {
 	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
 	vault.advanceOneStep()
-	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: DefaultBacklogBudgetBytes})
+	vault.quota.updateState(vault.now, historyState{replicaCount: 1, backlogLimitBytes: unlimitedBytes})
 	for range 100 {
 		require.True(t, vault.tryWrite("token:flood", 1<<20), "ordinary writes are admitted")
 	}
@@ -224,8 +225,8 @@ func TestEntryWithoutAPrincipalDoesNotJoinTheQuotasOfTokens(t *testing.T) {
 	quota.recordEntries([]*logentry.Entry{{Sequence: 1}})
 	quota.addBytes(quota.selectChargedPrincipal("token:flood", 1), 20<<20)
 
-	require.True(t, quota.getShortage(quota.selectChargedPrincipal("token:flood", 1)).IsFillingBacklog)
-	require.Zero(t, quota.getShortage(quota.selectChargedPrincipal("token:other", 2)))
+	require.True(t, quota.getBacklogShortage(quota.selectChargedPrincipal("token:flood", 1), 1<<20).IsFillingBacklog)
+	require.Zero(t, quota.getBacklogShortage(quota.selectChargedPrincipal("token:other", 2), 1<<20))
 }
 
 func TestRefusalOfAFederationRuleIsSaved(t *testing.T) {
@@ -233,4 +234,59 @@ func TestRefusalOfAFederationRuleIsSaved(t *testing.T) {
 		"federation:ledger:subject": {isFillingVault: true, excessBytes: 1}, "operator:alice": {isFillingVault: true, excessBytes: 2},
 	}}
 	require.Equal(t, map[string]int64{"federation:ledger:subject": 1}, quota.collectRefusals().ExcessBytes)
+}
+
+func TestLargeWritesAreAdmittedUntilTheBacklogIsAlmostFull(t *testing.T) {
+	const limitBytes = 16 << 30
+	var quota historyQuota
+	quota.updateState(time.Second, historyState{replicaCount: 1, backlogLimitBytes: limitBytes})
+	for roomBytes := int64(limitBytes); roomBytes > 0; roomBytes -= 256 << 20 {
+		require.Equal(t, roomBytes <= 1<<30, quota.getBacklogShortage("client:issuer", roomBytes).IsFillingBacklog, "room_bytes=%d", roomBytes)
+		quota.addBytes("client:issuer", 256<<20)
+	}
+}
+
+// The flood commits within one maintenance interval, and the vault archives all of it.
+func TestArchivedEntriesCountOnceAgainstTheVaultsSpace(t *testing.T) {
+	t.Parallel()
+	leader := startCluster(t, func(options *Options) { options.ArchiveCopyCount = 2 }).waitForLeader(0)
+	archived := leader.createAccounts("flood", 64)
+	leader.createAccounts("later", 8)
+	var table vaultNodeTable
+	table.recordReport(0, pki.Identity{Name: "a1", Copy: "a"}, &nodepb.AcknowledgeArchiveRequest{
+		Heads: map[uint32]*logentry.Position{0: {Sequence: archived}}, Space: &nodepb.ArchiveSpace{UsableBytes: 1 << 30},
+	})
+	countBytesAfter := func(_ uint32, sequence uint64) int64 { return leader.store.getReplica(0).countBytesAfter(sequence) }
+	waitUntil(t, "the later entries are counted", func() bool { return countBytesAfter(0, archived) >= 8*32<<10 })
+	_, pendingBytes, _ := table.findSpace(countBytesAfter)
+	require.Less(t, pendingBytes, int64(10*32<<10))
+
+	table.removeSilentNodes(copyContactTimeout)
+	_, absentBytes, _ := table.findSpace(countBytesAfter)
+	require.InDelta(t, pendingBytes, absentBytes, 32<<10, "the last report stays in effect")
+}
+
+func TestOnlyAVaultNodesOwnShardsCountAgainstItsSpace(t *testing.T) {
+	var table vaultNodeTable
+	for shard := range uint32(4) {
+		table.recordReport(0, pki.Identity{Name: fmt.Sprint("a", shard), Copy: "a"}, &nodepb.AcknowledgeArchiveRequest{
+			Heads: map[uint32]*logentry.Position{shard: nil}, Space: &nodepb.ArchiveSpace{UsableBytes: 1000},
+		})
+	}
+	_, pendingBytes, _ := table.findSpace(func(shard uint32, _ uint64) int64 { return 100 + int64(shard) })
+	require.EqualValues(t, 103, pendingBytes)
+}
+
+func TestCommittedSizesStayBoundedThroughALongOutage(t *testing.T) {
+	const entryCount, entryBytes = 100_000, 10 << 10
+	var sizes committedSizes
+	for sequence := uint64(1); sequence <= entryCount; sequence++ {
+		sizes.recordRun(sequenceRun{sequence, sequence + 1}, entryBytes)
+	}
+	require.Less(t, len(sizes.marks), maxSizeMarks)
+	for _, sequence := range []uint64{0, 1, entryCount / 3, entryCount - 1, entryCount, entryCount + 1} {
+		byteCount, isComplete := sizes.countBytesAfter(sequence)
+		require.True(t, isComplete)
+		require.InDelta(t, (entryCount-min(sequence, entryCount))*entryBytes, byteCount, 1, "sequence=%d", sequence)
+	}
 }

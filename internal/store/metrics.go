@@ -89,6 +89,8 @@ var shardGauges = []gauge[ShardStatus]{
 	newShardGauge("released_sequence", "Last released entry, or 0 on a follower.", func(s ShardStatus) float64 { return float64(s.ReleasedSequence) }),
 	newShardGauge("archived_sequence", "Last entry that enough vault copies have.", func(s ShardStatus) float64 { return float64(s.ArchivedSequence) }),
 	newShardGauge("backlog_bytes", "Estimated log that the vault has yet to archive.", func(s ShardStatus) float64 { return float64(s.BacklogBytes) }),
+	newShardGauge("discarded_entries", "Entries that the store has discarded before the vault had them, and that fewer than two zones keep.",
+		func(s ShardStatus) float64 { return float64(s.DiscardedEntryCount) }),
 }
 
 var storeGauges = []gauge[storeSample]{

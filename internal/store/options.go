@@ -26,8 +26,6 @@ const (
 	DefaultCacheBytes    = 512 << 20
 	DefaultMemTableBytes = 64 << 20
 	DefaultFlushInterval = 30 * time.Second
-	// DefaultBacklogBudgetBytes holds 30 minutes of 6,000 writes per second with 3 KB documents.
-	DefaultBacklogBudgetBytes = 32 << 30
 )
 
 // Options configures a Store. The fields through Raft are required.
@@ -58,7 +56,7 @@ type Options struct {
 	// ArchiveCopyCount is the number of vault copies that must acknowledge an entry before the log may
 	// discard it: 2 with a vault, and 0 without one.
 	ArchiveCopyCount int
-	// BacklogBudgetBytes bounds the log that is kept for the vault. Low free disk space lowers it.
+	// BacklogBudgetBytes bounds the log that is kept for the vault. If it is zero, only the free disk space does.
 	BacklogBudgetBytes int64
 	// MinRestoreRate is the bytes per second at which the store applies a restore even while live traffic is slow.
 	// It yields to an overloaded store; see multiraft.Host.IsOverloaded.
@@ -93,7 +91,6 @@ func (o *Options) normalize() error {
 		return fmt.Errorf("archive_copy_count=%d backlog_budget_bytes=%d cache_bytes=%d memtable_bytes=%d flush_interval=%s, expected none to be negative",
 			o.ArchiveCopyCount, o.BacklogBudgetBytes, o.CacheBytes, o.MemTableBytes, o.FlushInterval)
 	}
-	o.BacklogBudgetBytes = cmp.Or(o.BacklogBudgetBytes, DefaultBacklogBudgetBytes)
 	o.MinRestoreRate = cmp.Or(max(o.MinRestoreRate, 0), scaleMinRate(defaultMinRestoreRate, runtime.GOMAXPROCS(0)))
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, DefaultMemTableBytes)

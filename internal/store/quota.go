@@ -121,8 +121,7 @@ func (r *replica) observeIndexUsage(now time.Duration, usage *nodepb.IndexUsage,
 // evaluateJob is evaluateTask within the quotas of the job's principal, which it charges for the entry.
 func (l *leader) evaluateJob(proposal *pendingProposal, evaluated *job) (err error) {
 	usage, limiter, now := evaluated.submission.usage, l.replica.store.rateLimiter, l.options.Clock.Monotonic()
-	history := &l.replica.store.history
-	quota := registry.Quota{History: history.getShortage(history.selectChargedPrincipal(evaluated.Principal, evaluated.TokenGroup))}
+	quota := registry.Quota{History: l.replica.getHistoryShortage(evaluated.Principal, evaluated.TokenGroup)}
 	if l.index.recordReport(evaluated.IndexUsage); evaluated.IndexUsage != nil {
 		l.replica.observeIndexUsage(now, evaluated.IndexUsage, l.index.limitBytes)
 		quota.Index = l.index.estimateCapacity()

@@ -20,6 +20,8 @@ func (r *replica) saveRetiredLog(log *survivingLog, lastSequence uint64) {
 
 func (r *replica) copyRetiredLog(log *survivingLog, lastSequence uint64) error {
 	s := r.store
+	// What the vault has acknowledged beyond the committed entries may be those of another leader.
+	s.archive.forgetAfter(r.shard, log.committed.GetSequence())
 	writer := backlogWriter{
 		store: s, shard: r.shard, lastSequence: lastSequence,
 		nextSequence: max(s.savedLog.getLastSequence(r.shard), s.archive.findArchivedSequence(r.shard, s.options.ArchiveCopyCount)) + 1,

@@ -181,12 +181,3 @@ type nearlyFullDisk struct{ vfs.FS }
 func (nearlyFullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1000 << 30, AvailBytes: 9 << 30}, nil
 }
-
-func TestBacklogBudgetLeavesDiskSpaceFree(t *testing.T) {
-	store := &Store{options: Options{FS: nearlyFullDisk{}, ArchiveCopyCount: 2, BacklogBudgetBytes: 32 << 30}}
-	for logBytes, expected := range map[int64]int64{0: 1 << 30, 5 << 30: 6 << 30, 40 << 30: 32 << 30} {
-		budget, err := store.computeBacklogBudget(logBytes)
-		require.NoError(t, err)
-		require.Equal(t, expected, budget)
-	}
-}

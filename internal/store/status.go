@@ -31,6 +31,8 @@ type ShardStatus struct {
 	ArchivedSequence uint64
 	// BacklogBytes estimates the retained log after ArchivedSequence. It is zero without a vault.
 	BacklogBytes int64
+	// DiscardedEntryCount is the number of discarded entries that the vault lacks, and that fewer than two zones keep.
+	DiscardedEntryCount uint64
 	// InstalledSnapshotCount counts since the replica was opened.
 	InstalledSnapshotCount uint64
 }
@@ -56,6 +58,7 @@ func (r *replica) getStatus() ShardStatus {
 		AppliedCommitTime:      applied.GetPosition().GetCommitTime(),
 		ArchivedSequence:       r.store.archive.findArchivedSequence(r.shard, r.store.options.ArchiveCopyCount),
 		BacklogBytes:           r.retention.backlogBytes.Load(),
+		DiscardedEntryCount:    r.store.backlog.discards.countEntries(r.shard),
 		InstalledSnapshotCount: r.installedSnapshotCount.Load(),
 	}
 	if running := r.leader.Load(); running != nil {

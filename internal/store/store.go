@@ -67,6 +67,7 @@ type Store struct {
 	history             historyQuota
 	isBulkWorkPaused    atomic.Bool
 	savedLog            *savedLog
+	backlog             backlogState
 	rateLimiter         *ratelimit.Limiter
 	principals          principalTable
 	authorizationFences authorizationFences
@@ -252,6 +253,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(s.runDebtReports)
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)
+	group.Go(s.runBacklog)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
 	select {
 	case <-s.db.Failed():

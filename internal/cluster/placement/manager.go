@@ -48,6 +48,8 @@ type Options struct {
 	DescribeBacklogs func() map[uint32]*nodepb.ArchiveBacklog
 	// DescribeComparedShards returns ProbeResponse.ComparedShards.
 	DescribeComparedShards func(includesPositions bool) *nodepb.ComparedShards
+	// ReportBacklog returns ProbeResponse.BacklogReport.
+	ReportBacklog func() *nodepb.BacklogReport
 	// DescribeSpace returns ProbeResponse.Space.
 	DescribeSpace func() *nodepb.StoreSpace
 

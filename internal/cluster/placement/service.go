@@ -49,6 +49,9 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 	if options.Host != nil {
 		response.ComparedShards = options.DescribeComparedShards(request.DescribePositions)
 	}
+	if options.ReportBacklog != nil {
+		response.BacklogReport = options.ReportBacklog()
+	}
 	if request.DescribeSpace && options.Host != nil {
 		response.Space = options.DescribeSpace()
 	}
