@@ -34,15 +34,8 @@ func TestWriterCannotFillTheVault(t *testing.T) {
 	require.NoError(t, err)
 
 	intact := c.writeVersion("intact")
-	// Until the leader learns that the vault has the flood, it subtracts those bytes from the vault's free space again.
-	var damaged client.WriteResult
-	c.waitUntil(func() error {
-		if damaged, err = other.Write(c.ctx, client.UpdateAccount{Name: versionedAccount, Document: new(generateDocument(1 << 20))}); err != nil {
-			require.ErrorContains(t, err, "until the vault catches up")
-			t.Log(err)
-		}
-		return err
-	})
+	damaged, err := other.Write(c.ctx, client.UpdateAccount{Name: versionedAccount, Document: new(generateDocument(1 << 20))})
+	require.NoError(t, err)
 	c.waitForCompleteHistory(damaged.CommitTime)
 	c.requireRestoredVersion(intact.CommitTime, "intact")
 }
