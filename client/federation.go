@@ -9,7 +9,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/requestid"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // FederationRule lets the holder of a matching JWT obtain tokens of Account at POST /oauth2/token. Only operators manage rules.
@@ -32,8 +32,9 @@ type FederationRule struct {
 	CreateTime time.Time
 }
 
-// CreateFederationRule returns the rule's ID as TokenID. If an identical rule exists, it returns that one.
-func (c *Client) CreateFederationRule(ctx context.Context, rule FederationRule) (WriteResult, error) {
+// CreateFederationRule returns the rule's ID as TokenID. If an identical rule exists, it returns that one. It retries, and
+// reports its outcome, as Write does.
+func (c *Client) CreateFederationRule(ctx context.Context, rule FederationRule, options ...WriteOption) (WriteResult, error) {
 	if rule.MaxTTL != 0 && (rule.MaxTTL < time.Second || rule.MaxTTL/time.Second > math.MaxUint32) {
 		return WriteResult{}, newError(ReasonInvalidArgument, "max_ttl=%s, expected 1 to %d seconds", rule.MaxTTL, uint32(math.MaxUint32))
 	}
@@ -41,7 +42,7 @@ func (c *Client) CreateFederationRule(ctx context.Context, rule FederationRule) 
 		return WriteResult{}, err
 	}
 	request := &tessalyv1.CreateFederationRuleRequest{
-		RequestId: requestid.Generate(), Account: rule.Account, Scopes: rule.Scopes, TokenAudiences: rule.TokenAudiences,
+		Account: rule.Account, Scopes: rule.Scopes, TokenAudiences: rule.TokenAudiences,
 		Rule: &tessalyv1.FederationRule{
 			Name: rule.Name, Issuer: rule.Issuer, Audience: rule.Audience, Subject: rule.Subject,
 			MaxTtlSeconds: uint32(rule.MaxTTL / time.Second), CaCertificates: rule.CACertificates, Jwks: rule.JWKS,
@@ -50,20 +51,40 @@ func (c *Client) CreateFederationRule(ctx context.Context, rule FederationRule) 
 	for _, name := range slices.Sorted(maps.Keys(rule.Claims)) {
 		request.Rule.Claims = append(request.Rule.Claims, &tessalyv1.ClaimCondition{Name: name, Value: rule.Claims[name]})
 	}
-	return convertRuleResult(tessalyv1.NewRegistryServiceClient(c.Connection()).CreateFederationRule(ctx, request))
+	return c.writeRule(ctx, options, registry.BuildRuleCreation(request),
+		func(ctx context.Context, service tessalyv1.RegistryServiceClient, requestID string) (*tessalyv1.WriteResult, error) {
+			request.RequestId = requestID
+			return service.CreateFederationRule(ctx, request)
+		})
 }
 
-// RevokeFederationRule permanently revokes a rule and every token that was obtained with it.
-func (c *Client) RevokeFederationRule(ctx context.Context, name string) (WriteResult, error) {
+// RevokeFederationRule permanently revokes a rule and every token that was obtained with it. It retries, and reports its
+// outcome, as Write does.
+func (c *Client) RevokeFederationRule(ctx context.Context, name string, options ...WriteOption) (WriteResult, error) {
 	request := &tessalyv1.RevokeFederationRuleRequest{Name: name}
-	return convertRuleResult(tessalyv1.NewRegistryServiceClient(c.Connection()).RevokeFederationRule(ctx, request))
+	return c.writeRule(ctx, options, registry.BuildRuleRevocation(request),
+		func(ctx context.Context, service tessalyv1.RegistryServiceClient, requestID string) (*tessalyv1.WriteResult, error) {
+			request.RequestId = requestID
+			return service.RevokeFederationRule(ctx, request)
+		})
 }
 
-func convertRuleResult(result *tessalyv1.WriteResult, err error) (WriteResult, error) {
-	if err != nil {
-		return WriteResult{}, err
+// writeRule is Write for a call of its own, which operation identifies.
+func (c *Client) writeRule(
+	ctx context.Context, options []WriteOption, operation *tessalyv1.Operation,
+	call func(ctx context.Context, service tessalyv1.RegistryServiceClient, requestID string) (*tessalyv1.WriteResult, error),
+) (WriteResult, error) {
+	identity, failure := c.identifyWrite(options, false, operation)
+	if failure != nil {
+		return WriteResult{}, failure
 	}
-	return WriteResult{TokenID: result.GetTokenId(), AccountUID: result.GetAccountUid(), CommitTime: convertTime(result.GetCommitTime())}, nil
+	defer c.finishWrite(identity)
+	var state writeState
+	result, err := c.commitOperation(ctx, identity, operation, &state, func(ctx context.Context, connection *attempt) (*tessalyv1.WriteResult, error) {
+		return call(c.attachAttemptTime(ctx), tessalyv1.NewRegistryServiceClient(connection), identity.requestID)
+	})
+	result.TokenID = state.committed.GetTokenId()
+	return result, err
 }
 
 // ListFederationRules iterates, as ListAccounts does, over the rules that have not been revoked by name or ID.

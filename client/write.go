@@ -69,9 +69,19 @@ func (c *Client) Write(ctx context.Context, operation Operation, options ...Writ
 	if size := prepared.message.SizeVT(); size > registry.MaxRequestSize {
 		return WriteResult{}, newError(ReasonInvalidArgument, "operation: size=%d bytes, expected at most %d", size, registry.MaxRequestSize)
 	}
-	state := writeState{prepared: prepared}
-	failure = c.runWrite(identity.pinAdminToken(ctx), []*tessalyv1.Operation{prepared.message}, func(ctx context.Context, connection *attempt) error {
-		result, err := sendOperation(ctx, connection, prepared.message)
+	return c.commitOperation(ctx, identity, prepared.message, &writeState{prepared: prepared},
+		func(ctx context.Context, connection *attempt) (*tessalyv1.WriteResult, error) {
+			return sendOperation(ctx, connection, prepared.message)
+		})
+}
+
+// commitOperation calls send for each attempt, and decides the outcome.
+func (c *Client) commitOperation(
+	ctx context.Context, identity writeIdentity, operation *tessalyv1.Operation, state *writeState,
+	send func(context.Context, *attempt) (*tessalyv1.WriteResult, error),
+) (WriteResult, error) {
+	failure := c.runWrite(identity.pinAdminToken(ctx), []*tessalyv1.Operation{operation}, func(ctx context.Context, connection *attempt) error {
+		result, err := send(ctx, connection)
 		identity.mayHaveArrived = identity.mayHaveArrived || connection.mayHaveArrived()
 		if err != nil {
 			state.recordFailure(convertError(err), connection.mayHaveArrived())

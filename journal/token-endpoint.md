@@ -11,6 +11,8 @@ The endpoint needs no other credential, so anyone can load it. These choices wer
 - **A signature is verified only for a matching rule**, on at most a quarter of the CPUs, and one at a time per subject.
 - **Keys stay in memory**, and are fetched in advance. A gateway that restarts during an issuer's outage has none.
 
+Later fixes changed three of these: [names are unique](federation-rule-names.md), [keys are stored](bug-withdrawn-signing-key.md), and [default scopes need a barrier](bug-token-endpoint-stale-index.md).
+
 Letting any token revoke itself failed an existing test of the released behavior. Only a token with a parent can be revoked by its holder.
 
 ## What an independent test found

@@ -77,12 +77,12 @@ func TestClientCredentialsAndExchange(t *testing.T) {
 	caller.requireTokenError("invalid_scope", grant+"&scope=tessaly:check")
 	caller.requireTokenError("invalid_scope", grant+"&scope=read+admin")
 	caller.requireTokenError("unsupported_grant_type", "grant_type=password")
-	caller.requireTokenError("invalid_grant", encodeExchangeGrant(secret.Token, "access_token"))
+	caller.requireTokenError("invalid_request", encodeExchangeGrant(secret.Token, "access_token"))
 
 	exchange := encodeExchangeGrant(child.AccessToken, "access_token")
 	caller.requireTokenError("invalid_target", exchange+"&audience=other")
 	exchanged := caller.obtainToken(exchange + "&scope=read")
-	caller.requireTokenError("invalid_grant", encodeExchangeGrant(exchanged.AccessToken, "access_token"))
+	caller.requireTokenError("invalid_request", encodeExchangeGrant(exchanged.AccessToken, "access_token"))
 	narrow := caller.obtainToken(grant + "&scope=read")
 	caller.requireTokenError("invalid_scope", encodeExchangeGrant(narrow.AccessToken, "access_token")+"&scope=write")
 	rotated := c.commitWrite(client.RotateToken{TokenID: narrow.TokenID, TTL: 20 * time.Minute})
@@ -128,6 +128,12 @@ func (i *loopbackIssuer) replaceKey(keyID string) {
 	_, private, err := ed25519.GenerateKey(nil)
 	require.NoError(i.t, err)
 	i.key.Store(&jose.JSONWebKey{Key: private, KeyID: keyID})
+}
+
+func (i *loopbackIssuer) encodeKeySet() string {
+	encoded, err := json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{i.key.Load().Public()}})
+	require.NoError(i.t, err)
+	return string(encoded)
 }
 
 func (i *loopbackIssuer) signAssertion(overrides map[string]any) string {

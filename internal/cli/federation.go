@@ -30,6 +30,7 @@ type ruleFlags struct {
 	rule             client.FederationRule
 	claims           []string
 	caFile, jwksFile string
+	write            writeFlags
 }
 
 func newFederationCreateCommand(app *application) *cobra.Command {
@@ -48,11 +49,12 @@ unless --jwks-file supplies them. Repeating the command with the same arguments 
 				return err
 			}
 			return app.runRuleWrite("Created", args[0], func(registryClient *client.Client) (client.WriteResult, error) {
-				return registryClient.CreateFederationRule(command.Context(), rule)
+				return registryClient.CreateFederationRule(command.Context(), rule, client.WithRequestID(flags.write.requestID))
 			})
 		},
 	}
 	flags.register(command)
+	flags.write.registerRequestID(command)
 	return command
 }
 
@@ -115,17 +117,20 @@ func (app *application) readPublicKeyFile(flag, path string) (string, error) {
 }
 
 func newFederationRevokeCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var flags writeFlags
+	command := &cobra.Command{
 		Use:     "revoke NAME",
 		Short:   "Revoke a rule and every token obtained with it, permanently",
 		Example: "  tessaly federation revoke ledger",
 		Args:    requireArgument("NAME"),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRuleWrite("Revoked", args[0], func(registryClient *client.Client) (client.WriteResult, error) {
-				return registryClient.RevokeFederationRule(command.Context(), args[0])
+				return registryClient.RevokeFederationRule(command.Context(), args[0], client.WithRequestID(flags.requestID))
 			})
 		},
 	}
+	flags.registerRequestID(command)
+	return command
 }
 
 func (app *application) runRuleWrite(verb, name string, write func(*client.Client) (client.WriteResult, error)) error {

@@ -115,8 +115,7 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	}
-	// A new epoch ends the evidence a moment before the index is dropped.
-	if c.isContradicted() || c.gateway.options.Topology.GetShardEpoch(c.shard.number) != c.shard.epoch {
+	if !c.gateway.hasCurrentHistoryLocked(c.shard) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0
 	}
 	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}

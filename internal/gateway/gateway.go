@@ -53,6 +53,8 @@ type Options struct {
 	Metrics     prometheus.Registerer
 	Credentials *pki.Credentials
 	Checkpoints checkpoint.Directory
+	// IssuerKeyDirectory has the keys of federation rules' issuers across restarts.
+	IssuerKeyDirectory string
 	// MajorityTime decides expiry.
 	MajorityTime *clock.Majority
 	// LocalStore is nil if the process has no store.
@@ -118,7 +120,7 @@ func New(options Options) *Gateway {
 	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
 	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
 	gateway.writer, gateway.uses = gateway.newWriter(), gateway.newUseTracker()
-	gateway.workloads = workload.NewService(workloadState{gateway}, options.Topology, options.Logger)
+	gateway.workloads = workload.NewService(workloadState{gateway}, options.Topology, options.IssuerKeyDirectory, options.Logger)
 	gateway.publishHealth(false)
 	return gateway
 }

@@ -7,38 +7,47 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/workload"
-	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/gateway/write"
 )
 
-func (g *Gateway) authenticateRuleManager(ctx context.Context) (*nodepb.Principal, error) {
+func (g *Gateway) authenticateRuleManager(ctx context.Context) error {
 	principal, err := g.Authenticate(ctx)
+	if err != nil {
+		return err
+	}
+	access := registry.NewAccess(principal)
+	return g.metrics.denials.recordError(principal.GetName(), access.RequireOperator("manage federation rules"))
+}
+
+// beginRuleWrite dates the call before it reads the index.
+func (s registryService) beginRuleWrite(ctx context.Context) (*write.Request, error) {
+	begun, err := s.beginWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
-	access := registry.NewAccess(principal)
-	return principal, g.metrics.denials.recordError(principal.GetName(), access.RequireOperator("manage federation rules"))
+	return begun, s.gateway.authenticateRuleManager(ctx)
 }
 
 func (s registryService) CreateFederationRule(ctx context.Context, request *tessalyv1.CreateFederationRuleRequest) (*tessalyv1.WriteResult, error) {
-	operator, err := s.gateway.authenticateRuleManager(ctx)
+	begun, err := s.beginRuleWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.gateway.workloads.CreateRule(ctx, operator, request)
+	return s.gateway.workloads.CreateRule(ctx, begun, request)
 }
 
 func (s registryService) RevokeFederationRule(ctx context.Context, request *tessalyv1.RevokeFederationRuleRequest) (*tessalyv1.WriteResult, error) {
-	operator, err := s.gateway.authenticateRuleManager(ctx)
+	begun, err := s.beginRuleWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.gateway.workloads.RevokeRule(ctx, operator, request.GetName())
+	return s.gateway.workloads.RevokeRule(ctx, begun, request)
 }
 
 func (s registryService) ListFederationRules(
 	ctx context.Context, request *tessalyv1.ListFederationRulesRequest,
 ) (*tessalyv1.ListFederationRulesResponse, error) {
-	if _, err := s.gateway.authenticateRuleManager(ctx); err != nil {
+	if err := s.gateway.authenticateRuleManager(ctx); err != nil {
 		return nil, err
 	}
 	listing, err := s.gateway.beginListing("federation rules", request.GetPageSize(), request.GetPageToken())

@@ -2,19 +2,24 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/parallel"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/gateway/workload"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-// synchronizationTimeout leaves a revocation time to reach the available shards.
-const synchronizationTimeout = time.Second
+// allShardsTimeout leaves a request time to use the available shards.
+const allShardsTimeout = time.Second
+
+var errCredentialExpired = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, "the credential may have expired")
 
 // GetWorkloadService returns the service behind the token endpoint.
 func (g *Gateway) GetWorkloadService() *workload.Service { return g.workloads }
@@ -54,38 +59,56 @@ func (s workloadState) ListRules() (rules []index.Rule) {
 	return rules
 }
 
-func (s workloadState) Synchronize(ctx context.Context, shardNumber int) error {
-	shards := s.gateway.getShards()
-	if len(shards) == 0 {
-		return errNotFresh
+func (s workloadState) IsImported(ctx context.Context, digest token.Digest) (bool, error) {
+	aliases, err := s.gateway.proveAliases(ctx, []token.Digest{digest})
+	if err != nil || !aliases[0].Exists && aliases[0].IsQuarantined {
+		return false, errNotFresh
 	}
-	if shardNumber != workload.AllShards {
-		shards = shards[shardNumber : shardNumber+1]
-	}
-	ctx, cancel := context.WithTimeout(ctx, synchronizationTimeout)
-	defer cancel()
-	var group errgroup.Group
-	for _, target := range shards {
-		group.Go(func() error {
-			barrier, release := make(sequenceQuery, 1), make(sequenceQuery, 1)
-			target.submitBarrier(s.gateway.readClocks(), barrier)
-			sequence, err := barrier.wait(ctx)
-			if err == nil {
-				target.awaitRelease(s.gateway.readClocks(), sequence, release)
-				_, err = release.wait(ctx)
-			}
-			return err
-		})
-	}
-	return group.Wait()
+	return aliases[0].Exists, nil
 }
 
-func (s workloadState) Write(ctx context.Context, principal *nodepb.Principal, operation *tessalyv1.Operation) (*tessalyv1.WriteResult, error) {
-	begun, err := s.gateway.writer.BeginRequest(ctx, authenticatedCaller{principal})
-	if err != nil {
-		return nil, err
+func (s workloadState) Synchronize(ctx context.Context, shardNumber int) workload.Proof {
+	shards := s.gateway.getShards()
+	if shardNumber == workload.AllShards {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, allShardsTimeout)
+		defer cancel()
 	}
-	return begun.WriteOne(ctx, operation)
+	proofs := make(map[int]indexProof)
+	var mutex sync.Mutex
+	parallel.ForEach(selectShards(shards, shardNumber), func(target *shard) {
+		proof := s.gateway.waitForCurrentIndex(ctx, target)
+		mutex.Lock()
+		defer mutex.Unlock()
+		proofs[int(target.number)] = proof
+	})
+	return func(shardNumber int) error {
+		if len(shards) == 0 || slices.ContainsFunc(selectShards(shards, shardNumber), func(target *shard) bool {
+			return !s.gateway.isIndexCurrent(target, proofs[int(target.number)])
+		}) {
+			return errNotFresh
+		}
+		return nil
+	}
+}
+
+func selectShards(shards []*shard, shardNumber int) []*shard {
+	if shardNumber == workload.AllShards {
+		return shards
+	}
+	return shards[shardNumber : shardNumber+1]
+}
+
+func (s workloadState) Write(ctx context.Context, principal *nodepb.Principal, operation *tessalyv1.Operation) (result *tessalyv1.WriteResult, err error) {
+	begun, err := s.gateway.writer.BeginRequest(ctx, authenticatedCaller{principal, s.gateway.options.MajorityTime})
+	if err == nil {
+		result, err = begun.WriteOne(ctx, operation)
+	}
+	// The clocks may only disagree, so the service decides whether the credential has expired.
+	if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED {
+		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", err)
+	}
+	return result, err
 }
 
 func (s workloadState) RecordUse(id token.ID) { s.gateway.uses.Record(&id) }
@@ -94,11 +117,26 @@ func (s workloadState) ReadTime() time.Time {
 	return time.Unix(0, s.gateway.options.MajorityTime.ReadForWrites().Earliest)
 }
 
-// authenticatedCaller is a write.Caller whose credential the leader checks again: an issuance's parent, or an operator's certificate.
-type authenticatedCaller struct{ principal *nodepb.Principal }
+func (s workloadState) HasExpired(id token.ID) bool {
+	return id.Expiry().Time().UnixNano() <= s.gateway.readEarliestTime()
+}
 
+// authenticatedCaller is the write.Caller of a workload. Its credential is an issuance's parent, which the leader checks again, or
+// allows only the revocation of a token that the caller holds.
+type authenticatedCaller struct {
+	principal    *nodepb.Principal
+	majorityTime *clock.Majority
+}
+
+// Authenticate ends the attempts of a write that every leader would refuse.
 func (c authenticatedCaller) Authenticate(context.Context) (*nodepb.Principal, error) {
+	if expireTime := c.principal.GetCredentialExpireTime(); expireTime != 0 && expireTime <= c.majorityTime.ReadForExpiry().Latest {
+		return nil, errCredentialExpired
+	}
 	return c.principal, nil
 }
 
-func (c authenticatedCaller) TryAuthenticate(context.Context) *nodepb.Principal { return c.principal }
+func (c authenticatedCaller) TryAuthenticate(ctx context.Context) *nodepb.Principal {
+	principal, _ := c.Authenticate(ctx)
+	return principal
+}

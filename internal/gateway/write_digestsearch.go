@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/gateway/routing"
 )
 
 // digestSearcher finds the native tokens of one shard by their digests. That takes a pass over its index, so it runs one pass at
@@ -67,30 +65,18 @@ func (s *digestSearcher) takePass() (pass *digestPass) {
 // runDigestPasses uses at most half of one core, together with the calls for the other shards.
 func (g *Gateway) runDigestPasses(target *shard) {
 	for pass := target.digestSearcher.takePass(); pass != nil; pass = target.digestSearcher.takePass() {
-		freshnessErr := g.waitForCurrentIndex(target)
+		proof := g.waitForCurrentIndex(context.Background(), target)
 		g.digestScanSlot <- struct{}{}
 		startTime, digests := time.Now(), slices.Concat(pass.digestLists...)
 		slices.SortFunc(digests, func(left, right token.Digest) int { return bytes.Compare(left[:], right[:]) })
 		matches, err := target.findDigests(slices.Compact(digests), g.readEarliestTime())
-		pass.matches, pass.err = matches, cmp.Or(freshnessErr, err)
+		if pass.matches, pass.err = matches, err; !g.isIndexCurrent(target, proof) {
+			pass.err = errNotFresh
+		}
 		close(pass.finished)
 		time.Sleep(min(time.Since(startTime), time.Second))
 		<-g.digestScanSlot
 	}
-}
-
-// waitForCurrentIndex returns once the index has every write that was acknowledged before the call, or cannot prove that.
-func (r *router) waitForCurrentIndex(target *shard) error {
-	ctx, cancel := context.WithTimeout(context.Background(), routing.LeaderTimeout)
-	defer cancel()
-	barrier, release := make(sequenceQuery, 1), make(sequenceQuery, 1)
-	target.submitBarrier(r.readClocks(), barrier)
-	floor, err := barrier.wait(ctx)
-	if err == nil {
-		target.awaitRelease(r.readClocks(), floor, release)
-		_, err = release.wait(ctx)
-	}
-	return err
 }
 
 // findDigests holds the shard's lock for one partition at a time. It fails if the index is replaced meanwhile, or has evicted

@@ -205,6 +205,7 @@ func (n *node) createGateway() error {
 		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		MajorityTime:         n.monitor.GetMajority(),
 		Checkpoints:          n.locateCheckpoints(),
+		IssuerKeyDirectory:   n.directory.locate("issuer-keys"),
 		Multiplexer:          n.pool.Multiplexer(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,

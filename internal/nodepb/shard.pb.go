@@ -39,9 +39,11 @@ type Principal struct {
 	// The deny list entries that reject its certificate.
 	DenyEntries []string `protobuf:"bytes,11,rep,name=deny_entries,json=denyEntries,proto3" json:"deny_entries,omitempty"`
 	// The client secret, token or federation rule with which a workload has authenticated at the token endpoint.
-	CredentialId  string `protobuf:"bytes,20,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CredentialId string `protobuf:"bytes,20,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	// When the workload's proof of that credential expires, in Unix nanoseconds. From then on it obtains no token. Zero sets no limit.
+	CredentialExpireTime int64 `protobuf:"fixed64,21,opt,name=credential_expire_time,json=credentialExpireTime,proto3" json:"credential_expire_time,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Principal) Reset() {
@@ -130,6 +132,13 @@ func (x *Principal) GetCredentialId() string {
 	return ""
 }
 
+func (x *Principal) GetCredentialExpireTime() int64 {
+	if x != nil {
+		return x.CredentialExpireTime
+	}
+	return 0
+}
+
 type WriteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -172,6 +181,8 @@ type WriteRequest struct {
 	// principal is from a proof that precedes the write's arrival, and the request has one operation. If its evaluation fails or
 	// rejects the operation, the call has no effect and fails with UNAUTHENTICATED.
 	IsProvisional bool `protobuf:"varint,51,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// Set if the one operation creates a federation rule, once every node is upgraded.
+	RuleStep      *RuleStep `protobuf:"bytes,60,opt,name=rule_step,json=ruleStep,proto3" json:"rule_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +343,132 @@ func (x *WriteRequest) GetIsProvisional() bool {
 	return false
 }
 
+func (x *WriteRequest) GetRuleStep() *RuleStep {
+	if x != nil {
+		return x.RuleStep
+	}
+	return nil
+}
+
+// RuleStep says what a gateway has found out about the name of a new federation rule.
+type RuleStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*RuleStep_ClaimsName
+	//	*RuleStep_ClaimTime
+	//	*RuleStep_ExistingAccountUid
+	//	*RuleStep_ConflictingAccount
+	Kind          isRuleStep_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleStep) Reset() {
+	*x = RuleStep{}
+	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleStep) ProtoMessage() {}
+
+func (x *RuleStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleStep.ProtoReflect.Descriptor instead.
+func (*RuleStep) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RuleStep) GetKind() isRuleStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *RuleStep) GetClaimsName() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*RuleStep_ClaimsName); ok {
+			return x.ClaimsName
+		}
+	}
+	return false
+}
+
+func (x *RuleStep) GetClaimTime() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*RuleStep_ClaimTime); ok {
+			return x.ClaimTime
+		}
+	}
+	return 0
+}
+
+func (x *RuleStep) GetExistingAccountUid() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*RuleStep_ExistingAccountUid); ok {
+			return x.ExistingAccountUid
+		}
+	}
+	return 0
+}
+
+func (x *RuleStep) GetConflictingAccount() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RuleStep_ConflictingAccount); ok {
+			return x.ConflictingAccount
+		}
+	}
+	return ""
+}
+
+type isRuleStep_Kind interface {
+	isRuleStep_Kind()
+}
+
+type RuleStep_ClaimsName struct {
+	// The request only claims the name, which ends the shard's earlier claim.
+	ClaimsName bool `protobuf:"varint,1,opt,name=claims_name,json=claimsName,proto3,oneof"`
+}
+
+type RuleStep_ClaimTime struct {
+	// No rule had the name after the claim with this commit time. The rule is created unless that claim has ended.
+	ClaimTime int64 `protobuf:"fixed64,2,opt,name=claim_time,json=claimTime,proto3,oneof"`
+}
+
+type RuleStep_ExistingAccountUid struct {
+	// An identical rule of this account has the name, and the operation has its ID.
+	ExistingAccountUid uint64 `protobuf:"fixed64,3,opt,name=existing_account_uid,json=existingAccountUid,proto3,oneof"`
+}
+
+type RuleStep_ConflictingAccount struct {
+	// Another rule, of this account, has the name.
+	ConflictingAccount string `protobuf:"bytes,4,opt,name=conflicting_account,json=conflictingAccount,proto3,oneof"`
+}
+
+func (*RuleStep_ClaimsName) isRuleStep_Kind() {}
+
+func (*RuleStep_ClaimTime) isRuleStep_Kind() {}
+
+func (*RuleStep_ExistingAccountUid) isRuleStep_Kind() {}
+
+func (*RuleStep_ConflictingAccount) isRuleStep_Kind() {}
+
 // IndexUsage is the memory that one shard's rows took in a gateway's index.
 type IndexUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +481,7 @@ type IndexUsage struct {
 
 func (x *IndexUsage) Reset() {
 	*x = IndexUsage{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +493,7 @@ func (x *IndexUsage) String() string {
 func (*IndexUsage) ProtoMessage() {}
 
 func (x *IndexUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[2]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +506,7 @@ func (x *IndexUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexUsage.ProtoReflect.Descriptor instead.
 func (*IndexUsage) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *IndexUsage) GetSequence() uint64 {
@@ -396,7 +533,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +545,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[3]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +558,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteResponse) GetResults() []*v1.WriteResult {
@@ -440,7 +577,7 @@ type WriteCalls struct {
 
 func (x *WriteCalls) Reset() {
 	*x = WriteCalls{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +589,7 @@ func (x *WriteCalls) String() string {
 func (*WriteCalls) ProtoMessage() {}
 
 func (x *WriteCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[4]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +602,7 @@ func (x *WriteCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCalls.ProtoReflect.Descriptor instead.
 func (*WriteCalls) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteCalls) GetCalls() []*WriteCall {
@@ -487,7 +624,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +636,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[5]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +649,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -553,7 +690,7 @@ type CommitOffer struct {
 
 func (x *CommitOffer) Reset() {
 	*x = CommitOffer{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +702,7 @@ func (x *CommitOffer) String() string {
 func (*CommitOffer) ProtoMessage() {}
 
 func (x *CommitOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[6]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +715,7 @@ func (x *CommitOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOffer.ProtoReflect.Descriptor instead.
 func (*CommitOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitOffer) GetGroup() uint32 {
@@ -632,7 +769,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +781,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[7]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +794,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -682,7 +819,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +831,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[8]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +844,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -775,7 +912,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +924,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[9]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +937,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetShard() uint32 {
@@ -959,7 +1096,7 @@ type ListAccountsQuery struct {
 
 func (x *ListAccountsQuery) Reset() {
 	*x = ListAccountsQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1108,7 @@ func (x *ListAccountsQuery) String() string {
 func (*ListAccountsQuery) ProtoMessage() {}
 
 func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[10]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1121,7 @@ func (x *ListAccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsQuery.ProtoReflect.Descriptor instead.
 func (*ListAccountsQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAccountsQuery) GetStart() []byte {
@@ -1027,7 +1164,7 @@ type ListTokensQuery struct {
 
 func (x *ListTokensQuery) Reset() {
 	*x = ListTokensQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1176,7 @@ func (x *ListTokensQuery) String() string {
 func (*ListTokensQuery) ProtoMessage() {}
 
 func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[11]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1189,7 @@ func (x *ListTokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensQuery.ProtoReflect.Descriptor instead.
 func (*ListTokensQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTokensQuery) GetAccount() string {
@@ -1097,7 +1234,7 @@ type SearchTokensQuery struct {
 
 func (x *SearchTokensQuery) Reset() {
 	*x = SearchTokensQuery{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1246,7 @@ func (x *SearchTokensQuery) String() string {
 func (*SearchTokensQuery) ProtoMessage() {}
 
 func (x *SearchTokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[12]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1259,7 @@ func (x *SearchTokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTokensQuery.ProtoReflect.Descriptor instead.
 func (*SearchTokensQuery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchTokensQuery) GetStart() []byte {
@@ -1211,7 +1348,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1360,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[13]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1373,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetSequence() uint64 {
@@ -1312,7 +1449,7 @@ type FindRequestIDRequest struct {
 
 func (x *FindRequestIDRequest) Reset() {
 	*x = FindRequestIDRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1461,7 @@ func (x *FindRequestIDRequest) String() string {
 func (*FindRequestIDRequest) ProtoMessage() {}
 
 func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[14]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1474,7 @@ func (x *FindRequestIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestIDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindRequestIDRequest) GetShards() []uint32 {
@@ -1366,7 +1503,7 @@ type RequestLookup struct {
 
 func (x *RequestLookup) Reset() {
 	*x = RequestLookup{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1515,7 @@ func (x *RequestLookup) String() string {
 func (*RequestLookup) ProtoMessage() {}
 
 func (x *RequestLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[15]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1528,7 @@ func (x *RequestLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
 func (*RequestLookup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestLookup) GetPrincipalName() string {
@@ -1429,7 +1566,7 @@ type FindRequestIDResponse struct {
 
 func (x *FindRequestIDResponse) Reset() {
 	*x = FindRequestIDResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1578,7 @@ func (x *FindRequestIDResponse) String() string {
 func (*FindRequestIDResponse) ProtoMessage() {}
 
 func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[16]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1591,7 @@ func (x *FindRequestIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestIDResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestIDResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindRequestIDResponse) GetReused() []bool {
@@ -1498,7 +1635,7 @@ type CompleteRevocationRequest struct {
 
 func (x *CompleteRevocationRequest) Reset() {
 	*x = CompleteRevocationRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1647,7 @@ func (x *CompleteRevocationRequest) String() string {
 func (*CompleteRevocationRequest) ProtoMessage() {}
 
 func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[17]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1660,7 @@ func (x *CompleteRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompleteRevocationRequest) GetShard() uint32 {
@@ -1583,7 +1720,7 @@ type CompleteRevocationResponse struct {
 
 func (x *CompleteRevocationResponse) Reset() {
 	*x = CompleteRevocationResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1732,7 @@ func (x *CompleteRevocationResponse) String() string {
 func (*CompleteRevocationResponse) ProtoMessage() {}
 
 func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[18]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1745,7 @@ func (x *CompleteRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRevocationResponse.ProtoReflect.Descriptor instead.
 func (*CompleteRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 type ChargeRevocationsRequest struct {
@@ -1624,7 +1761,7 @@ type ChargeRevocationsRequest struct {
 
 func (x *ChargeRevocationsRequest) Reset() {
 	*x = ChargeRevocationsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1773,7 @@ func (x *ChargeRevocationsRequest) String() string {
 func (*ChargeRevocationsRequest) ProtoMessage() {}
 
 func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[19]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1786,7 @@ func (x *ChargeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChargeRevocationsRequest) GetShard() uint32 {
@@ -1690,7 +1827,7 @@ type ChargeRevocationsResponse struct {
 
 func (x *ChargeRevocationsResponse) Reset() {
 	*x = ChargeRevocationsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1839,7 @@ func (x *ChargeRevocationsResponse) String() string {
 func (*ChargeRevocationsResponse) ProtoMessage() {}
 
 func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[20]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1852,7 @@ func (x *ChargeRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ChargeRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChargeRevocationsResponse) GetError() *v1.Error {
@@ -1742,7 +1879,7 @@ type ReportDebtsRequest struct {
 
 func (x *ReportDebtsRequest) Reset() {
 	*x = ReportDebtsRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1891,7 @@ func (x *ReportDebtsRequest) String() string {
 func (*ReportDebtsRequest) ProtoMessage() {}
 
 func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[21]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1904,7 @@ func (x *ReportDebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsRequest.ProtoReflect.Descriptor instead.
 func (*ReportDebtsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportDebtsRequest) GetRevocationDebts() map[string]float64 {
@@ -1815,7 +1952,7 @@ type ChargeCounters struct {
 
 func (x *ChargeCounters) Reset() {
 	*x = ChargeCounters{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1964,7 @@ func (x *ChargeCounters) String() string {
 func (*ChargeCounters) ProtoMessage() {}
 
 func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[22]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1977,7 @@ func (x *ChargeCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeCounters.ProtoReflect.Descriptor instead.
 func (*ChargeCounters) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChargeCounters) GetSeconds() map[uint64]float64 {
@@ -1858,7 +1995,7 @@ type ReportDebtsResponse struct {
 
 func (x *ReportDebtsResponse) Reset() {
 	*x = ReportDebtsResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2007,7 @@ func (x *ReportDebtsResponse) String() string {
 func (*ReportDebtsResponse) ProtoMessage() {}
 
 func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[23]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2020,7 @@ func (x *ReportDebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDebtsResponse.ProtoReflect.Descriptor instead.
 func (*ReportDebtsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 type ReportIndexUsageRequest struct {
@@ -1899,7 +2036,7 @@ type ReportIndexUsageRequest struct {
 
 func (x *ReportIndexUsageRequest) Reset() {
 	*x = ReportIndexUsageRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2048,7 @@ func (x *ReportIndexUsageRequest) String() string {
 func (*ReportIndexUsageRequest) ProtoMessage() {}
 
 func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[24]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2061,7 @@ func (x *ReportIndexUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportIndexUsageRequest) GetUsages() map[uint32]*IndexUsage {
@@ -1958,7 +2095,7 @@ type ReportIndexUsageResponse struct {
 
 func (x *ReportIndexUsageResponse) Reset() {
 	*x = ReportIndexUsageResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2107,7 @@ func (x *ReportIndexUsageResponse) String() string {
 func (*ReportIndexUsageResponse) ProtoMessage() {}
 
 func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[25]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2120,7 @@ func (x *ReportIndexUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportIndexUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportIndexUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportIndexUsageResponse) GetMedianServedShardCount() uint32 {
@@ -2005,7 +2142,7 @@ type FindPositionRequest struct {
 
 func (x *FindPositionRequest) Reset() {
 	*x = FindPositionRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2154,7 @@ func (x *FindPositionRequest) String() string {
 func (*FindPositionRequest) ProtoMessage() {}
 
 func (x *FindPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[26]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2167,7 @@ func (x *FindPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionRequest.ProtoReflect.Descriptor instead.
 func (*FindPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindPositionRequest) GetShard() uint32 {
@@ -2066,7 +2203,7 @@ type FindPositionResponse struct {
 
 func (x *FindPositionResponse) Reset() {
 	*x = FindPositionResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2215,7 @@ func (x *FindPositionResponse) String() string {
 func (*FindPositionResponse) ProtoMessage() {}
 
 func (x *FindPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[27]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2228,7 @@ func (x *FindPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPositionResponse.ProtoReflect.Descriptor instead.
 func (*FindPositionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindPositionResponse) GetFound() bool {
@@ -2119,7 +2256,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2268,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[28]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2281,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotRequest) GetShard() uint32 {
@@ -2180,7 +2317,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2329,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[29]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2342,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotChunk) GetPosition() *logentry.Position {
@@ -2276,7 +2413,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2425,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[30]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2438,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowRequest) GetLeaseReturns() []*LeaseReturn {
@@ -2390,7 +2527,7 @@ type LogProbe struct {
 
 func (x *LogProbe) Reset() {
 	*x = LogProbe{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2539,7 @@ func (x *LogProbe) String() string {
 func (*LogProbe) ProtoMessage() {}
 
 func (x *LogProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[31]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2552,7 @@ func (x *LogProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
 func (*LogProbe) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogProbe) GetShard() uint32 {
@@ -2479,7 +2616,7 @@ type LogProbeRequest struct {
 
 func (x *LogProbeRequest) Reset() {
 	*x = LogProbeRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2628,7 @@ func (x *LogProbeRequest) String() string {
 func (*LogProbeRequest) ProtoMessage() {}
 
 func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[32]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2641,7 @@ func (x *LogProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeRequest.ProtoReflect.Descriptor instead.
 func (*LogProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogProbeRequest) GetProbes() []*LogProbe {
@@ -2537,7 +2674,7 @@ type LogProbeResponse struct {
 
 func (x *LogProbeResponse) Reset() {
 	*x = LogProbeResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2686,7 @@ func (x *LogProbeResponse) String() string {
 func (*LogProbeResponse) ProtoMessage() {}
 
 func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[33]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2699,7 @@ func (x *LogProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProbeResponse.ProtoReflect.Descriptor instead.
 func (*LogProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogProbeResponse) GetReplies() []*ProbeReply {
@@ -2614,7 +2751,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2763,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[34]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2776,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeReply) GetShard() uint32 {
@@ -2730,7 +2867,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2879,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[35]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2892,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Subscription) GetShard() uint32 {
@@ -2804,7 +2941,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2953,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[36]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2966,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Acknowledgement) GetShard() uint32 {
@@ -2867,7 +3004,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3016,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[37]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3029,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GrantRequest) GetShard() uint32 {
@@ -2941,7 +3078,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3090,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[38]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3103,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaseReturn) GetShard() uint32 {
@@ -3003,7 +3140,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3152,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[39]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3165,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FollowResponse) GetLeaderships() []*Leadership {
@@ -3093,7 +3230,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3242,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[40]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3255,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Leadership) GetShard() uint32 {
@@ -3169,7 +3306,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3318,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[41]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3331,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardUpdate) GetShard() uint32 {
@@ -3277,7 +3414,7 @@ type ValidityChanges struct {
 
 func (x *ValidityChanges) Reset() {
 	*x = ValidityChanges{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3426,7 @@ func (x *ValidityChanges) String() string {
 func (*ValidityChanges) ProtoMessage() {}
 
 func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[42]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3439,7 @@ func (x *ValidityChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChanges.ProtoReflect.Descriptor instead.
 func (*ValidityChanges) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ValidityChanges) GetChanges() []*ValidityChange {
@@ -3322,7 +3459,7 @@ type ValidityChange struct {
 
 func (x *ValidityChange) Reset() {
 	*x = ValidityChange{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3471,7 @@ func (x *ValidityChange) String() string {
 func (*ValidityChange) ProtoMessage() {}
 
 func (x *ValidityChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[43]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3484,7 @@ func (x *ValidityChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidityChange.ProtoReflect.Descriptor instead.
 func (*ValidityChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ValidityChange) GetSequence() uint64 {
@@ -3380,7 +3517,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3529,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_shard_proto_msgTypes[44]
+	mi := &file_internal_nodepb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3542,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_nodepb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -3454,7 +3591,7 @@ var File_internal_nodepb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xa0\x02\n" +
+	"\x1binternal/nodepb/shard.proto\x12\x0ftessaly.node.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\"internal/core/logentry/entry.proto\"\xd6\x02\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x16\n" +
@@ -3464,7 +3601,8 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\aaccount\x18\n" +
 	" \x01(\tR\aaccount\x12!\n" +
 	"\fdeny_entries\x18\v \x03(\tR\vdenyEntries\x12#\n" +
-	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\"\xad\x06\n" +
+	"\rcredential_id\x18\x14 \x01(\tR\fcredentialId\x124\n" +
+	"\x16credential_expire_time\x18\x15 \x01(\x10R\x14credentialExpireTime\"\xe5\x06\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x1a.tessaly.node.v1.PrincipalR\tprincipal\x12\x1d\n" +
@@ -3487,7 +3625,16 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\rhas_chosen_id\x18( \x01(\bR\vhasChosenId\x12*\n" +
 	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\x12-\n" +
 	"\x12authorization_term\x182 \x01(\x04R\x11authorizationTerm\x12%\n" +
-	"\x0eis_provisional\x183 \x01(\bR\risProvisional\"G\n" +
+	"\x0eis_provisional\x183 \x01(\bR\risProvisional\x126\n" +
+	"\trule_step\x18< \x01(\v2\x19.tessaly.node.v1.RuleStepR\bruleStep\"\xbd\x01\n" +
+	"\bRuleStep\x12!\n" +
+	"\vclaims_name\x18\x01 \x01(\bH\x00R\n" +
+	"claimsName\x12\x1f\n" +
+	"\n" +
+	"claim_time\x18\x02 \x01(\x10H\x00R\tclaimTime\x122\n" +
+	"\x14existing_account_uid\x18\x03 \x01(\x06H\x00R\x12existingAccountUid\x121\n" +
+	"\x13conflicting_account\x18\x04 \x01(\tH\x00R\x12conflictingAccountB\x06\n" +
+	"\x04kind\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -3784,148 +3931,150 @@ func file_internal_nodepb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_shard_proto_rawDescData
 }
 
-var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_internal_nodepb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_internal_nodepb_shard_proto_goTypes = []any{
 	(*Principal)(nil),                   // 0: tessaly.node.v1.Principal
 	(*WriteRequest)(nil),                // 1: tessaly.node.v1.WriteRequest
-	(*IndexUsage)(nil),                  // 2: tessaly.node.v1.IndexUsage
-	(*WriteResponse)(nil),               // 3: tessaly.node.v1.WriteResponse
-	(*WriteCalls)(nil),                  // 4: tessaly.node.v1.WriteCalls
-	(*WriteCall)(nil),                   // 5: tessaly.node.v1.WriteCall
-	(*CommitOffer)(nil),                 // 6: tessaly.node.v1.CommitOffer
-	(*WriteReplies)(nil),                // 7: tessaly.node.v1.WriteReplies
-	(*WriteReply)(nil),                  // 8: tessaly.node.v1.WriteReply
-	(*ReadRequest)(nil),                 // 9: tessaly.node.v1.ReadRequest
-	(*ListAccountsQuery)(nil),           // 10: tessaly.node.v1.ListAccountsQuery
-	(*ListTokensQuery)(nil),             // 11: tessaly.node.v1.ListTokensQuery
-	(*SearchTokensQuery)(nil),           // 12: tessaly.node.v1.SearchTokensQuery
-	(*ReadResponse)(nil),                // 13: tessaly.node.v1.ReadResponse
-	(*FindRequestIDRequest)(nil),        // 14: tessaly.node.v1.FindRequestIDRequest
-	(*RequestLookup)(nil),               // 15: tessaly.node.v1.RequestLookup
-	(*FindRequestIDResponse)(nil),       // 16: tessaly.node.v1.FindRequestIDResponse
-	(*CompleteRevocationRequest)(nil),   // 17: tessaly.node.v1.CompleteRevocationRequest
-	(*CompleteRevocationResponse)(nil),  // 18: tessaly.node.v1.CompleteRevocationResponse
-	(*ChargeRevocationsRequest)(nil),    // 19: tessaly.node.v1.ChargeRevocationsRequest
-	(*ChargeRevocationsResponse)(nil),   // 20: tessaly.node.v1.ChargeRevocationsResponse
-	(*ReportDebtsRequest)(nil),          // 21: tessaly.node.v1.ReportDebtsRequest
-	(*ChargeCounters)(nil),              // 22: tessaly.node.v1.ChargeCounters
-	(*ReportDebtsResponse)(nil),         // 23: tessaly.node.v1.ReportDebtsResponse
-	(*ReportIndexUsageRequest)(nil),     // 24: tessaly.node.v1.ReportIndexUsageRequest
-	(*ReportIndexUsageResponse)(nil),    // 25: tessaly.node.v1.ReportIndexUsageResponse
-	(*FindPositionRequest)(nil),         // 26: tessaly.node.v1.FindPositionRequest
-	(*FindPositionResponse)(nil),        // 27: tessaly.node.v1.FindPositionResponse
-	(*SnapshotRequest)(nil),             // 28: tessaly.node.v1.SnapshotRequest
-	(*SnapshotChunk)(nil),               // 29: tessaly.node.v1.SnapshotChunk
-	(*FollowRequest)(nil),               // 30: tessaly.node.v1.FollowRequest
-	(*LogProbe)(nil),                    // 31: tessaly.node.v1.LogProbe
-	(*LogProbeRequest)(nil),             // 32: tessaly.node.v1.LogProbeRequest
-	(*LogProbeResponse)(nil),            // 33: tessaly.node.v1.LogProbeResponse
-	(*ProbeReply)(nil),                  // 34: tessaly.node.v1.ProbeReply
-	(*Subscription)(nil),                // 35: tessaly.node.v1.Subscription
-	(*Acknowledgement)(nil),             // 36: tessaly.node.v1.Acknowledgement
-	(*GrantRequest)(nil),                // 37: tessaly.node.v1.GrantRequest
-	(*LeaseReturn)(nil),                 // 38: tessaly.node.v1.LeaseReturn
-	(*FollowResponse)(nil),              // 39: tessaly.node.v1.FollowResponse
-	(*Leadership)(nil),                  // 40: tessaly.node.v1.Leadership
-	(*ShardUpdate)(nil),                 // 41: tessaly.node.v1.ShardUpdate
-	(*ValidityChanges)(nil),             // 42: tessaly.node.v1.ValidityChanges
-	(*ValidityChange)(nil),              // 43: tessaly.node.v1.ValidityChange
-	(*Grant)(nil),                       // 44: tessaly.node.v1.Grant
-	nil,                                 // 45: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	nil,                                 // 46: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	nil,                                 // 47: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	nil,                                 // 48: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	nil,                                 // 49: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	nil,                                 // 50: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	nil,                                 // 51: tessaly.node.v1.ChargeCounters.SecondsEntry
-	nil,                                 // 52: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	nil,                                 // 53: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	(*v1.Operation)(nil),                // 54: tessaly.v1.Operation
-	(*v1.WriteResult)(nil),              // 55: tessaly.v1.WriteResult
-	(*v1.Error)(nil),                    // 56: tessaly.v1.Error
-	(*v1.Account)(nil),                  // 57: tessaly.v1.Account
-	(*v1.Token)(nil),                    // 58: tessaly.v1.Token
-	(*logentry.Position)(nil),           // 59: tessaly.logentry.v1.Position
-	(*logentry.Row)(nil),                // 60: tessaly.logentry.v1.Row
-	(*logentry.DiscontinuitiesRow)(nil), // 61: tessaly.logentry.v1.DiscontinuitiesRow
-	(*logentry.Mutation)(nil),           // 62: tessaly.logentry.v1.Mutation
+	(*RuleStep)(nil),                    // 2: tessaly.node.v1.RuleStep
+	(*IndexUsage)(nil),                  // 3: tessaly.node.v1.IndexUsage
+	(*WriteResponse)(nil),               // 4: tessaly.node.v1.WriteResponse
+	(*WriteCalls)(nil),                  // 5: tessaly.node.v1.WriteCalls
+	(*WriteCall)(nil),                   // 6: tessaly.node.v1.WriteCall
+	(*CommitOffer)(nil),                 // 7: tessaly.node.v1.CommitOffer
+	(*WriteReplies)(nil),                // 8: tessaly.node.v1.WriteReplies
+	(*WriteReply)(nil),                  // 9: tessaly.node.v1.WriteReply
+	(*ReadRequest)(nil),                 // 10: tessaly.node.v1.ReadRequest
+	(*ListAccountsQuery)(nil),           // 11: tessaly.node.v1.ListAccountsQuery
+	(*ListTokensQuery)(nil),             // 12: tessaly.node.v1.ListTokensQuery
+	(*SearchTokensQuery)(nil),           // 13: tessaly.node.v1.SearchTokensQuery
+	(*ReadResponse)(nil),                // 14: tessaly.node.v1.ReadResponse
+	(*FindRequestIDRequest)(nil),        // 15: tessaly.node.v1.FindRequestIDRequest
+	(*RequestLookup)(nil),               // 16: tessaly.node.v1.RequestLookup
+	(*FindRequestIDResponse)(nil),       // 17: tessaly.node.v1.FindRequestIDResponse
+	(*CompleteRevocationRequest)(nil),   // 18: tessaly.node.v1.CompleteRevocationRequest
+	(*CompleteRevocationResponse)(nil),  // 19: tessaly.node.v1.CompleteRevocationResponse
+	(*ChargeRevocationsRequest)(nil),    // 20: tessaly.node.v1.ChargeRevocationsRequest
+	(*ChargeRevocationsResponse)(nil),   // 21: tessaly.node.v1.ChargeRevocationsResponse
+	(*ReportDebtsRequest)(nil),          // 22: tessaly.node.v1.ReportDebtsRequest
+	(*ChargeCounters)(nil),              // 23: tessaly.node.v1.ChargeCounters
+	(*ReportDebtsResponse)(nil),         // 24: tessaly.node.v1.ReportDebtsResponse
+	(*ReportIndexUsageRequest)(nil),     // 25: tessaly.node.v1.ReportIndexUsageRequest
+	(*ReportIndexUsageResponse)(nil),    // 26: tessaly.node.v1.ReportIndexUsageResponse
+	(*FindPositionRequest)(nil),         // 27: tessaly.node.v1.FindPositionRequest
+	(*FindPositionResponse)(nil),        // 28: tessaly.node.v1.FindPositionResponse
+	(*SnapshotRequest)(nil),             // 29: tessaly.node.v1.SnapshotRequest
+	(*SnapshotChunk)(nil),               // 30: tessaly.node.v1.SnapshotChunk
+	(*FollowRequest)(nil),               // 31: tessaly.node.v1.FollowRequest
+	(*LogProbe)(nil),                    // 32: tessaly.node.v1.LogProbe
+	(*LogProbeRequest)(nil),             // 33: tessaly.node.v1.LogProbeRequest
+	(*LogProbeResponse)(nil),            // 34: tessaly.node.v1.LogProbeResponse
+	(*ProbeReply)(nil),                  // 35: tessaly.node.v1.ProbeReply
+	(*Subscription)(nil),                // 36: tessaly.node.v1.Subscription
+	(*Acknowledgement)(nil),             // 37: tessaly.node.v1.Acknowledgement
+	(*GrantRequest)(nil),                // 38: tessaly.node.v1.GrantRequest
+	(*LeaseReturn)(nil),                 // 39: tessaly.node.v1.LeaseReturn
+	(*FollowResponse)(nil),              // 40: tessaly.node.v1.FollowResponse
+	(*Leadership)(nil),                  // 41: tessaly.node.v1.Leadership
+	(*ShardUpdate)(nil),                 // 42: tessaly.node.v1.ShardUpdate
+	(*ValidityChanges)(nil),             // 43: tessaly.node.v1.ValidityChanges
+	(*ValidityChange)(nil),              // 44: tessaly.node.v1.ValidityChange
+	(*Grant)(nil),                       // 45: tessaly.node.v1.Grant
+	nil,                                 // 46: tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	nil,                                 // 47: tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	nil,                                 // 48: tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	nil,                                 // 49: tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	nil,                                 // 50: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	nil,                                 // 51: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	nil,                                 // 52: tessaly.node.v1.ChargeCounters.SecondsEntry
+	nil,                                 // 53: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	nil,                                 // 54: tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	(*v1.Operation)(nil),                // 55: tessaly.v1.Operation
+	(*v1.WriteResult)(nil),              // 56: tessaly.v1.WriteResult
+	(*v1.Error)(nil),                    // 57: tessaly.v1.Error
+	(*v1.Account)(nil),                  // 58: tessaly.v1.Account
+	(*v1.Token)(nil),                    // 59: tessaly.v1.Token
+	(*logentry.Position)(nil),           // 60: tessaly.logentry.v1.Position
+	(*logentry.Row)(nil),                // 61: tessaly.logentry.v1.Row
+	(*logentry.DiscontinuitiesRow)(nil), // 62: tessaly.logentry.v1.DiscontinuitiesRow
+	(*logentry.Mutation)(nil),           // 63: tessaly.logentry.v1.Mutation
 }
 var file_internal_nodepb_shard_proto_depIdxs = []int32{
 	0,  // 0: tessaly.node.v1.WriteRequest.principal:type_name -> tessaly.node.v1.Principal
-	54, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
-	2,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
-	55, // 3: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
-	5,  // 4: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
-	1,  // 5: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
-	8,  // 6: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
-	55, // 7: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
-	6,  // 8: tessaly.node.v1.WriteReply.offer:type_name -> tessaly.node.v1.CommitOffer
-	0,  // 9: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
-	10, // 10: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
-	11, // 11: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
-	12, // 12: tessaly.node.v1.ReadRequest.search_tokens:type_name -> tessaly.node.v1.SearchTokensQuery
-	56, // 13: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
-	57, // 14: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
-	58, // 15: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
-	15, // 16: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
-	45, // 17: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
-	46, // 18: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
-	0,  // 19: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
-	56, // 20: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
-	47, // 21: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
-	48, // 22: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
-	49, // 23: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
-	50, // 24: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
-	51, // 25: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
-	52, // 26: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
-	59, // 27: tessaly.node.v1.FindPositionResponse.position:type_name -> tessaly.logentry.v1.Position
-	59, // 28: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
-	60, // 29: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
-	61, // 30: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
-	38, // 31: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
-	35, // 32: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
-	36, // 33: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
-	37, // 34: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
-	31, // 35: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
-	34, // 36: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
-	53, // 37: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
-	40, // 38: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
-	41, // 39: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
-	44, // 40: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
-	43, // 41: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
-	62, // 42: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
-	22, // 43: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	22, // 44: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
-	2,  // 45: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
-	1,  // 46: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
-	4,  // 47: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
-	9,  // 48: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
-	14, // 49: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
-	17, // 50: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
-	19, // 51: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
-	21, // 52: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
-	24, // 53: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
-	28, // 54: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
-	26, // 55: tessaly.node.v1.ShardService.FindPosition:input_type -> tessaly.node.v1.FindPositionRequest
-	30, // 56: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
-	32, // 57: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
-	3,  // 58: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
-	7,  // 59: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
-	13, // 60: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
-	16, // 61: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
-	18, // 62: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
-	20, // 63: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
-	23, // 64: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
-	25, // 65: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
-	29, // 66: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
-	27, // 67: tessaly.node.v1.ShardService.FindPosition:output_type -> tessaly.node.v1.FindPositionResponse
-	39, // 68: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
-	33, // 69: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
-	58, // [58:70] is the sub-list for method output_type
-	46, // [46:58] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	55, // 1: tessaly.node.v1.WriteRequest.operations:type_name -> tessaly.v1.Operation
+	3,  // 2: tessaly.node.v1.WriteRequest.index_usage:type_name -> tessaly.node.v1.IndexUsage
+	2,  // 3: tessaly.node.v1.WriteRequest.rule_step:type_name -> tessaly.node.v1.RuleStep
+	56, // 4: tessaly.node.v1.WriteResponse.results:type_name -> tessaly.v1.WriteResult
+	6,  // 5: tessaly.node.v1.WriteCalls.calls:type_name -> tessaly.node.v1.WriteCall
+	1,  // 6: tessaly.node.v1.WriteCall.request:type_name -> tessaly.node.v1.WriteRequest
+	9,  // 7: tessaly.node.v1.WriteReplies.replies:type_name -> tessaly.node.v1.WriteReply
+	56, // 8: tessaly.node.v1.WriteReply.results:type_name -> tessaly.v1.WriteResult
+	7,  // 9: tessaly.node.v1.WriteReply.offer:type_name -> tessaly.node.v1.CommitOffer
+	0,  // 10: tessaly.node.v1.ReadRequest.principal:type_name -> tessaly.node.v1.Principal
+	11, // 11: tessaly.node.v1.ReadRequest.list_accounts:type_name -> tessaly.node.v1.ListAccountsQuery
+	12, // 12: tessaly.node.v1.ReadRequest.list_tokens:type_name -> tessaly.node.v1.ListTokensQuery
+	13, // 13: tessaly.node.v1.ReadRequest.search_tokens:type_name -> tessaly.node.v1.SearchTokensQuery
+	57, // 14: tessaly.node.v1.ReadResponse.error:type_name -> tessaly.v1.Error
+	58, // 15: tessaly.node.v1.ReadResponse.accounts:type_name -> tessaly.v1.Account
+	59, // 16: tessaly.node.v1.ReadResponse.tokens:type_name -> tessaly.v1.Token
+	16, // 17: tessaly.node.v1.FindRequestIDRequest.lookups:type_name -> tessaly.node.v1.RequestLookup
+	46, // 18: tessaly.node.v1.FindRequestIDResponse.unresolved_secrets:type_name -> tessaly.node.v1.FindRequestIDResponse.UnresolvedSecretsEntry
+	47, // 19: tessaly.node.v1.CompleteRevocationRequest.earlier_withdrawal_times:type_name -> tessaly.node.v1.CompleteRevocationRequest.EarlierWithdrawalTimesEntry
+	0,  // 20: tessaly.node.v1.ChargeRevocationsRequest.principal:type_name -> tessaly.node.v1.Principal
+	57, // 21: tessaly.node.v1.ChargeRevocationsResponse.error:type_name -> tessaly.v1.Error
+	48, // 22: tessaly.node.v1.ReportDebtsRequest.revocation_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationDebtsEntry
+	49, // 23: tessaly.node.v1.ReportDebtsRequest.byte_debts:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteDebtsEntry
+	50, // 24: tessaly.node.v1.ReportDebtsRequest.revocation_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry
+	51, // 25: tessaly.node.v1.ReportDebtsRequest.byte_charges:type_name -> tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry
+	52, // 26: tessaly.node.v1.ChargeCounters.seconds:type_name -> tessaly.node.v1.ChargeCounters.SecondsEntry
+	53, // 27: tessaly.node.v1.ReportIndexUsageRequest.usages:type_name -> tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry
+	60, // 28: tessaly.node.v1.FindPositionResponse.position:type_name -> tessaly.logentry.v1.Position
+	60, // 29: tessaly.node.v1.SnapshotChunk.position:type_name -> tessaly.logentry.v1.Position
+	61, // 30: tessaly.node.v1.SnapshotChunk.rows:type_name -> tessaly.logentry.v1.Row
+	62, // 31: tessaly.node.v1.SnapshotChunk.discontinuities:type_name -> tessaly.logentry.v1.DiscontinuitiesRow
+	39, // 32: tessaly.node.v1.FollowRequest.lease_returns:type_name -> tessaly.node.v1.LeaseReturn
+	36, // 33: tessaly.node.v1.FollowRequest.subscriptions:type_name -> tessaly.node.v1.Subscription
+	37, // 34: tessaly.node.v1.FollowRequest.acknowledgements:type_name -> tessaly.node.v1.Acknowledgement
+	38, // 35: tessaly.node.v1.FollowRequest.grant_requests:type_name -> tessaly.node.v1.GrantRequest
+	32, // 36: tessaly.node.v1.LogProbeRequest.probes:type_name -> tessaly.node.v1.LogProbe
+	35, // 37: tessaly.node.v1.LogProbeResponse.replies:type_name -> tessaly.node.v1.ProbeReply
+	54, // 38: tessaly.node.v1.LogProbeResponse.known_incarnations:type_name -> tessaly.node.v1.LogProbeResponse.KnownIncarnationsEntry
+	41, // 39: tessaly.node.v1.FollowResponse.leaderships:type_name -> tessaly.node.v1.Leadership
+	42, // 40: tessaly.node.v1.FollowResponse.updates:type_name -> tessaly.node.v1.ShardUpdate
+	45, // 41: tessaly.node.v1.FollowResponse.grants:type_name -> tessaly.node.v1.Grant
+	44, // 42: tessaly.node.v1.ValidityChanges.changes:type_name -> tessaly.node.v1.ValidityChange
+	63, // 43: tessaly.node.v1.ValidityChange.mutations:type_name -> tessaly.logentry.v1.Mutation
+	23, // 44: tessaly.node.v1.ReportDebtsRequest.RevocationChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	23, // 45: tessaly.node.v1.ReportDebtsRequest.ByteChargesEntry.value:type_name -> tessaly.node.v1.ChargeCounters
+	3,  // 46: tessaly.node.v1.ReportIndexUsageRequest.UsagesEntry.value:type_name -> tessaly.node.v1.IndexUsage
+	1,  // 47: tessaly.node.v1.ShardService.Write:input_type -> tessaly.node.v1.WriteRequest
+	5,  // 48: tessaly.node.v1.ShardService.WriteStream:input_type -> tessaly.node.v1.WriteCalls
+	10, // 49: tessaly.node.v1.ShardService.Read:input_type -> tessaly.node.v1.ReadRequest
+	15, // 50: tessaly.node.v1.ShardService.FindRequestID:input_type -> tessaly.node.v1.FindRequestIDRequest
+	18, // 51: tessaly.node.v1.ShardService.CompleteRevocation:input_type -> tessaly.node.v1.CompleteRevocationRequest
+	20, // 52: tessaly.node.v1.ShardService.ChargeRevocations:input_type -> tessaly.node.v1.ChargeRevocationsRequest
+	22, // 53: tessaly.node.v1.ShardService.ReportDebts:input_type -> tessaly.node.v1.ReportDebtsRequest
+	25, // 54: tessaly.node.v1.ShardService.ReportIndexUsage:input_type -> tessaly.node.v1.ReportIndexUsageRequest
+	29, // 55: tessaly.node.v1.ShardService.ReadValiditySnapshot:input_type -> tessaly.node.v1.SnapshotRequest
+	27, // 56: tessaly.node.v1.ShardService.FindPosition:input_type -> tessaly.node.v1.FindPositionRequest
+	31, // 57: tessaly.node.v1.ShardService.Follow:input_type -> tessaly.node.v1.FollowRequest
+	33, // 58: tessaly.node.v1.ShardService.ProbeLogs:input_type -> tessaly.node.v1.LogProbeRequest
+	4,  // 59: tessaly.node.v1.ShardService.Write:output_type -> tessaly.node.v1.WriteResponse
+	8,  // 60: tessaly.node.v1.ShardService.WriteStream:output_type -> tessaly.node.v1.WriteReplies
+	14, // 61: tessaly.node.v1.ShardService.Read:output_type -> tessaly.node.v1.ReadResponse
+	17, // 62: tessaly.node.v1.ShardService.FindRequestID:output_type -> tessaly.node.v1.FindRequestIDResponse
+	19, // 63: tessaly.node.v1.ShardService.CompleteRevocation:output_type -> tessaly.node.v1.CompleteRevocationResponse
+	21, // 64: tessaly.node.v1.ShardService.ChargeRevocations:output_type -> tessaly.node.v1.ChargeRevocationsResponse
+	24, // 65: tessaly.node.v1.ShardService.ReportDebts:output_type -> tessaly.node.v1.ReportDebtsResponse
+	26, // 66: tessaly.node.v1.ShardService.ReportIndexUsage:output_type -> tessaly.node.v1.ReportIndexUsageResponse
+	30, // 67: tessaly.node.v1.ShardService.ReadValiditySnapshot:output_type -> tessaly.node.v1.SnapshotChunk
+	28, // 68: tessaly.node.v1.ShardService.FindPosition:output_type -> tessaly.node.v1.FindPositionResponse
+	40, // 69: tessaly.node.v1.ShardService.Follow:output_type -> tessaly.node.v1.FollowResponse
+	34, // 70: tessaly.node.v1.ShardService.ProbeLogs:output_type -> tessaly.node.v1.LogProbeResponse
+	59, // [59:71] is the sub-list for method output_type
+	47, // [47:59] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_shard_proto_init() }
@@ -3933,7 +4082,13 @@ func file_internal_nodepb_shard_proto_init() {
 	if File_internal_nodepb_shard_proto != nil {
 		return
 	}
-	file_internal_nodepb_shard_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_nodepb_shard_proto_msgTypes[2].OneofWrappers = []any{
+		(*RuleStep_ClaimsName)(nil),
+		(*RuleStep_ClaimTime)(nil),
+		(*RuleStep_ExistingAccountUid)(nil),
+		(*RuleStep_ConflictingAccount)(nil),
+	}
+	file_internal_nodepb_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*ReadRequest_GetAccount)(nil),
 		(*ReadRequest_GetToken)(nil),
 		(*ReadRequest_ListAccounts)(nil),
@@ -3946,7 +4101,7 @@ func file_internal_nodepb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_shard_proto_rawDesc), len(file_internal_nodepb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

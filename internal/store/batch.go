@@ -138,6 +138,7 @@ func splitRequest(request *nodepb.WriteRequest, chunks iter.Seq[[]*tessalyv1.Ope
 			HasChosenId:         request.GetHasChosenId(),
 			UnresolvedSecrets:   request.GetUnresolvedSecrets(),
 			TokenGenerationTime: request.GetTokenGenerationTime(),
+			RuleStep:            request.GetRuleStep(),
 		}
 		if len(parts) > 0 && part.GetRequestId() != "" {
 			part.RequestId = fmt.Sprintf("%s %d", request.GetRequestId(), len(parts))

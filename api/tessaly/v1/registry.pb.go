@@ -871,8 +871,10 @@ func (x *CreateFederationRuleRequest) GetTokenAudiences() []string {
 }
 
 type RevokeFederationRuleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A repeat with the same request_id does not revoke a rule that has since been created with the name.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,13 @@ func (*RevokeFederationRuleRequest) Descriptor() ([]byte, []int) {
 func (x *RevokeFederationRuleRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeFederationRuleRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1481,7 +1490,7 @@ type IssueTokenRequest struct {
 	// A client secret, federation rule or token of the same account. The new token is valid only while that one is, expires
 	// no later, and has at most its scopes and audiences.
 	ParentTokenId string `protobuf:"bytes,21,opt,name=parent_token_id,json=parentTokenId,proto3" json:"parent_token_id,omitempty"`
-	// Set by CreateFederationRule, which also checks that the name is unused.
+	// Only CreateFederationRule may set this. Any other call fails with INVALID_ARGUMENT.
 	FederationRule *FederationRule `protobuf:"bytes,22,opt,name=federation_rule,json=federationRule,proto3" json:"federation_rule,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3690,9 +3699,11 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12.\n" +
 	"\x04rule\x18\x03 \x01(\v2\x1a.tessaly.v1.FederationRuleR\x04rule\x12\x16\n" +
 	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x12'\n" +
-	"\x0ftoken_audiences\x18\x05 \x03(\tR\x0etokenAudiences\"1\n" +
+	"\x0ftoken_audiences\x18\x05 \x03(\tR\x0etokenAudiences\"P\n" +
 	"\x1bRevokeFederationRuleRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"X\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"X\n" +
 	"\x1aListFederationRulesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +

@@ -43,14 +43,17 @@ func parseReservedScope(scope string) (permission Permission, prefix string, ok 
 type Access struct {
 	principalName string
 	credentialID  string
-	isOperator    bool
-	coversAll     [permissionCount]bool
-	prefixes      [permissionCount][]string
+	// credentialExpireTime is that of nodepb.Principal.
+	credentialExpireTime int64
+	isOperator           bool
+	coversAll            [permissionCount]bool
+	prefixes             [permissionCount][]string
 }
 
 // NewAccess returns the access of a principal. An operator has every permission on every name.
 func NewAccess(principal *nodepb.Principal) Access {
 	access := Access{principalName: principal.GetName(), credentialID: principal.GetCredentialId(), isOperator: principal.GetOperator()}
+	access.credentialExpireTime = principal.GetCredentialExpireTime()
 	for _, scope := range principal.GetScopes() {
 		switch permission, prefix, ok := parseReservedScope(scope); {
 		case !ok:

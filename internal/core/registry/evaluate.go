@@ -70,9 +70,10 @@ type evaluator struct {
 	transaction
 	Environment
 	access Access
-	// requestID and tokenGenerationTime are those of the request.
+	// requestID, tokenGenerationTime and ruleStep are those of the request.
 	requestID           string
 	tokenGenerationTime int64
+	ruleStep            *nodepb.RuleStep
 	// recovery is nil until loadRecovery has read it.
 	recovery *logentry.RecoveryRow
 	// mayBeLostRequest is the result of mayHaveLostRequest.
@@ -117,14 +118,17 @@ type effect struct {
 func Evaluate(reader Reader, environment Environment, request *nodepb.WriteRequest, laterParts ...*nodepb.WriteRequest) (Outcome, error) {
 	environment.Limits = environment.Limits.withDefaults()
 	e := &evaluator{transaction: transaction{reader: reader}, Environment: environment, access: NewAccess(request.GetPrincipal())}
-	e.requestID, e.tokenGenerationTime = request.GetRequestId(), request.GetTokenGenerationTime()
+	e.requestID, e.tokenGenerationTime, e.ruleStep = request.GetRequestId(), request.GetTokenGenerationTime(), request.GetRuleStep()
 	e.reserveMutations(len(request.GetOperations()))
 	var outcome Outcome
+	switch {
+	case e.ruleStep.GetClaimsName():
+		outcome = e.claimRuleName(request)
 	// A principal that can write nothing is refused the same way each time, and gets no request row.
-	if request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)) {
+	case request.GetRequestId() == "" || (!e.access.AllowsAny(PermissionWrite) && !e.access.AllowsAny(PermissionRevoke)):
 		outcome = e.evaluateOperations(request.GetOperations(), nil)
 		outcome.NeedsNoEntry = areAllRefused(outcome.Results) || len(e.mutations) == 0 && (IsImport(request) || isWildcardRequest(request))
-	} else {
+	default:
 		outcome = e.evaluateOnce(request, laterParts)
 	}
 	if e.err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/core/validity"
@@ -147,7 +148,16 @@ func (e *evaluator) attachParent(child *tokenRecord, parentID string) error {
 		child.row.AncestorSequence = row.GetValiditySequence()
 	}
 	facts := e.collectTokenFacts(e.collectOwnerFacts(record.account, record.uid, e.loadAccount(record.account).row), record)
-	return cmp.Or(e.requireValid(id, facts), parent.CheckEligible(), scopeErr, audienceErr, checkParentExpiry(child.id, child.row))
+	return cmp.Or(e.requireValid(id, facts), parent.CheckEligible(), scopeErr, audienceErr, checkParentExpiry(child.id, child.row), e.checkCredentialExpiry())
+}
+
+// checkCredentialExpiry judges a JWT by the leader's clocks, because those of its gateway may have stopped.
+func (e *evaluator) checkCredentialExpiry() error {
+	if expireTime := e.access.credentialExpireTime; expireTime != 0 && expireTime <= e.getClockTime().Add(e.ClockUncertainty).UnixNano() {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the credential, or the key that has verified it, may have expired at %s",
+			time.Unix(0, expireTime).UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // checkParentExpiry also guarantees that the sweep removes an ancestor's revocation only after its descendants have expired.

@@ -71,7 +71,7 @@ func (r *repeatedRequest) findResult(index int) *tessalyv1.WriteResult {
 	}
 	// The trial's mutations are discarded.
 	trial := &evaluator{transaction: transaction{reader: pendingReader{&r.evaluator.transaction}}, Environment: r.evaluator.Environment, access: r.evaluator.access}
-	trial.tokenGenerationTime, trial.mayBeLostRequest = r.evaluator.tokenGenerationTime, r.evaluator.mayBeLostRequest
+	trial.tokenGenerationTime, trial.mayBeLostRequest, trial.ruleStep = r.evaluator.tokenGenerationTime, r.evaluator.mayBeLostRequest, r.evaluator.ruleStep
 	_, err := trial.evaluateOperation(r.operations[index])
 	r.evaluator.recordError(trial.err)
 	switch {

@@ -40,7 +40,8 @@ func (e *evaluator) revokeToken(request *tessalyv1.RevokeTokenRequest) (effect, 
 	}
 	committed := effect{operationType: logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN, name: marker.GetAccount(), uid: marker.GetAccountUid()}
 	committed.matchedNothing = marker.GetAccount() == ""
-	if e.isAtOrBelowWatermark(id) {
+	// A workload gets its tokens only after their issuance, and must not add rows for other IDs.
+	if e.isAtOrBelowWatermark(id) || committed.matchedNothing && e.access.credentialID != "" {
 		return committed, nil
 	}
 	row := &logentry.RevocationRow{Sequence: e.Sequence, RevokerPrefixes: e.listRevokerPrefixes(id, marker)}
@@ -134,4 +135,9 @@ func (e *evaluator) revokeAccountTokens(request *tessalyv1.RevokeAccountTokensRe
 
 func (a *cachedAccount) describeRevocation(operationType logentry.OperationType, name string) effect {
 	return effect{operationType: operationType, name: name, uid: a.row.GetUid(), matchedNothing: a.row == nil}
+}
+
+// BuildTokenRevocation returns the operation that revokes one ID.
+func BuildTokenRevocation(id token.ID) *tessalyv1.Operation {
+	return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: id.String()}}}
 }

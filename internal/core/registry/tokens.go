@@ -14,6 +14,9 @@ import (
 )
 
 func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, error) {
+	if isAnswered, answer, err := e.checkRuleName(request); isAnswered {
+		return answer, err
+	}
 	name := request.GetAccount()
 	account, err := e.findAccountForWrite(name, 0)
 	if err != nil {

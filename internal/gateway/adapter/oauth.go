@@ -81,12 +81,16 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 	if err == nil && request.URL.Query().Has("token") {
 		err = newArgumentError("the query has a token parameter, expected one only in the body")
 	}
+	var tokenForms []string
 	if err == nil {
-		err = s.revokeToken(buildCallerContext(request, authorization), tokenString)
+		tokenForms, err = listTokenForms(tokenString)
+	}
+	if err == nil {
+		err = s.revokeToken(buildCallerContext(request, authorization), tokenForms)
 	}
 	recognizeFormCredential(request, err)
-	if err != nil {
-		err = s.revokeAsHolder(request, authorization, tokenString, err)
+	if err != nil && tokenForms != nil {
+		err = s.revokeAsHolder(request, authorization, tokenForms, err)
 	}
 	if err != nil {
 		writeOAuthError(response, request, err, http.StatusBadRequest)
@@ -95,22 +99,28 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 	writeHeader(response, http.StatusOK)
 }
 
-// revokeToken commits a revocation even for a token that is invalid now, since a restore could make it
-// valid, or an import. Only a string that can never be valid needs none.
-func (s *Services) revokeToken(ctx context.Context, tokenString string) error {
+// listTokenForms returns the token parameter of a revocation as it was sent, if that may be a secret, and last without what surrounds it.
+func listTokenForms(tokenString string) ([]string, error) {
 	// Such text would pass for another system's secret, whose revocation succeeds and leaves the token valid.
 	if found, isFound := findNativeToken(tokenString); isFound && found == strings.TrimSpace(strings.TrimPrefix(tokenString, "\uFEFF")) {
 		tokenString = found
 	} else if isFound || strings.ContainsAny(tokenString, "\r\n") {
-		return newArgumentError("the token parameter has a line break or other text around the token, expected only the token")
+		return nil, newArgumentError("the token parameter has a line break or other text around the token, expected only the token")
 	}
 	unwrapped := strings.TrimSpace(token.UnwrapSecret(strings.TrimSpace(strings.TrimPrefix(tokenString, "\uFEFF"))))
 	if _, err := token.ParseID(unwrapped); err == nil {
-		return newArgumentError("the token parameter is a token ID, expected the token itself")
+		return nil, newArgumentError("the token parameter is a token ID, expected the token itself")
 	}
 	if _, isPossible := token.IdentifySecret(tokenString); !isPossible {
 		tokenString = unwrapped
 	}
+	return []string{tokenString, unwrapped}, nil
+}
+
+// revokeToken commits a revocation even for a token that is invalid now, since a restore could make it
+// valid, or an import. Only a string that can never be valid needs none.
+func (s *Services) revokeToken(ctx context.Context, tokenForms []string) error {
+	tokenString, unwrapped := tokenForms[0], tokenForms[1]
 	if id, isPossible := token.IdentifySecret(tokenString); isPossible {
 		result, err := s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
 		// An imported secret may itself have quotes or spaces. A caller with a prefix is denied the text that no token has.

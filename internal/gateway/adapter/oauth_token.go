@@ -71,12 +71,12 @@ func handleDiscovery(response http.ResponseWriter, request *http.Request) {
 }
 
 // revokeAsHolder returns failure, which is that of an ordinary revocation, unless the caller only lacks the permission for one.
-func (s *Services) revokeAsHolder(request *http.Request, authorization []string, tokenString string, failure error) error {
+func (s *Services) revokeAsHolder(request *http.Request, authorization, tokenForms []string, failure error) error {
 	reason := apierror.ReasonOf(failure)
 	isDenial := reason == tessalyv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED || reason == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
 	if !isDenial || s.Workloads == nil || len(authorization) > 1 {
 		return failure
 	}
 	callerSecret := token.ParseBearer(strings.Join(authorization, ""))
-	return s.Workloads.RevokeOwnToken(request.Context(), strings.TrimSpace(tokenString), strings.TrimSpace(callerSecret), failure)
+	return s.Workloads.RevokeOwnToken(request.Context(), tokenForms, strings.TrimSpace(callerSecret), failure)
 }

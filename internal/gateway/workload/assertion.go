@@ -8,16 +8,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 	josejson "github.com/go-jose/go-jose/v4/json"
 	"github.com/go-jose/go-jose/v4/jwt"
-	"golang.org/x/sync/semaphore"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/gateway/index"
@@ -34,11 +31,7 @@ var SignatureAlgorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
 }
 
-var (
-	pointerUnescaper   = strings.NewReplacer("~1", "/", "~0", "~")
-	errKeysUnavailable = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-		"the JWT's key is unknown, and the gateway cannot fetch the issuer's keys; its log has the cause")
-)
+var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
 
 // assertion is a JWT whose signature has not been verified.
 type assertion struct {
@@ -111,75 +104,35 @@ func (s *Service) matchRules(ctx context.Context, request *tokenRequest) (matche
 	if err != nil {
 		return nil, newError(request.assertionErrorCode, "%v", err)
 	}
-	refusal := newError(request.assertionErrorCode,
-		"no federation rule of an active account accepts the signature and the claims of the JWT with iss=%.200q, sub=%.200q and aud=%.200q",
-		parsed.claims.Issuer, parsed.claims.Subject, strings.Join(parsed.claims.Audience, " "))
-	account, failure := "", refusal
+	var candidates []*ruleCandidate
 	for _, found := range s.state.FindRules(parsed.identity) {
 		if validity.FindInvalidReason(&found.Facts, now.UnixNano()) != 0 || cmp.Or(request.clientID, found.Account) != found.Account {
 			continue
 		}
-		rule := decodeRule(&found, now).GetRule()
-		if !parsed.matchesRule(rule) {
+		if rule := decodeRule(&found, now).GetRule(); parsed.matchesRule(rule) {
+			candidates = append(candidates, &ruleCandidate{id: found.ID, account: found.Account, rule: rule})
+		}
+	}
+	failure, account := s.verifySignatures(ctx, parsed, candidates), ""
+	for _, candidate := range candidates {
+		if !candidate.isVerified {
 			continue
 		}
-		if isVerified, err := s.verifySignature(ctx, parsed, rule); !isVerified {
-			failure = cmp.Or(err, failure)
-			continue
-		}
-		if account = cmp.Or(account, found.Account); account != found.Account {
-			return nil, newError(codeInvalidRequest, "the JWT matches rules of accounts %q and %q; set client_id", account, found.Account)
+		if account = cmp.Or(account, candidate.account); account != candidate.account {
+			return nil, newError(codeInvalidRequest, "the JWT matches rules of accounts %q and %q; set client_id", account, candidate.account)
 		}
 		matches = append(matches, credential{
-			id: found.ID, kind: validity.KindFederationRule, principalName: registry.FormatFederationPrincipal(rule),
-			maxLifetime: time.Duration(rule.GetMaxTtlSeconds()) * time.Second, refusal: refusal,
+			id: candidate.id, kind: validity.KindFederationRule, principalName: registry.FormatFederationPrincipal(candidate.rule),
+			maxLifetime: time.Duration(candidate.rule.GetMaxTtlSeconds()) * time.Second, refusal: errCredentialChanged,
+			expireTime: slices.MinFunc([]time.Time{parsed.claims.Expiry.Time(), candidate.keys.ExpireTime}, time.Time.Compare),
 		})
 	}
 	if len(matches) == 0 {
-		return nil, failure
+		return nil, cmp.Or(failure, newError(request.assertionErrorCode,
+			"no federation rule of an active account accepts the signature and the claims of the JWT with iss=%.200q, sub=%.200q and aud=%.200q",
+			parsed.claims.Issuer, parsed.claims.Subject, strings.Join(parsed.claims.Audience, " ")))
 	}
 	// Every gateway prefers the same rule.
 	slices.SortFunc(matches, func(left, right credential) int { return strings.Compare(left.principalName, right.principalName) })
 	return matches, nil
-}
-
-// verifySignature fetches the keys again unless the JWT names a known one, because the issuer may have rotated them.
-func (s *Service) verifySignature(ctx context.Context, parsed *assertion, rule *tessalyv1.FederationRule) (bool, error) {
-	source, keyID := getKeySource(rule), parsed.signed.Signatures[0].Header.KeyID
-	keys := s.keys.GetKeys(source)
-	isKnown := source.JWKS != "" && keys != nil ||
-		keyID != "" && slices.ContainsFunc(keys, func(key jose.JSONWebKey) bool { return key.KeyID == keyID })
-	if isVerified := s.verifications.verifyWithKeys(ctx, parsed, keys); isVerified || isKnown {
-		return isVerified, nil
-	}
-	keys, err := s.keys.FetchKeys(ctx, source)
-	if err != nil {
-		return false, errKeysUnavailable
-	}
-	return s.verifications.verifyWithKeys(ctx, parsed, keys), nil
-}
-
-// verificationQueue bounds the CPUs that signatures take. The JWTs of one identity wait for a slot one at a time, so a
-// flood with one subject delays few others.
-type verificationQueue struct {
-	slots           *semaphore.Weighted
-	identityMutexes [1024]sync.Mutex
-}
-
-func (q *verificationQueue) verifyWithKeys(ctx context.Context, parsed *assertion, keys []jose.JSONWebKey) bool {
-	mutex := &q.identityMutexes[uint64(parsed.identity)%uint64(len(q.identityMutexes))]
-	mutex.Lock()
-	defer mutex.Unlock()
-	if q.slots.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer q.slots.Release(1)
-	header := parsed.signed.Signatures[0].Header
-	return slices.ContainsFunc(keys, func(key jose.JSONWebKey) bool {
-		if header.KeyID != "" && key.KeyID != "" && header.KeyID != key.KeyID || key.Algorithm != "" && key.Algorithm != header.Algorithm {
-			return false
-		}
-		_, err := parsed.signed.Verify(key.Key)
-		return err == nil
-	})
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 )
 
-// The error codes of RFC 6749 section 5.2, and of RFC 8707.
+// The error codes of RFC 6749 section 5.2, and of RFC 8707. RFC 8693 section 2.2.2 refuses a subject token with codeInvalidRequest.
 const (
 	codeInvalidRequest       = "invalid_request"
 	codeInvalidClient        = "invalid_client"
@@ -20,8 +20,14 @@ const (
 	codeRateLimited          = "temporarily_unavailable"
 )
 
-var errQuarantined = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-	"the credential predates a recovery whose loss no operator has accepted")
+var (
+	errQuarantined = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the credential predates a recovery whose loss no operator has accepted")
+	errKeysUnavailable = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the JWT's key is unknown, and the gateway cannot fetch the issuer's keys; its log has the cause")
+	errCredentialChanged = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+		"the credential or its account changed during the request")
+)
 
 // Error is a refusal with an OAuth error code.
 type Error struct {

@@ -3,6 +3,8 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -16,6 +18,9 @@ import (
 	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/gateway/index"
 )
+
+// maxIssuanceAttempts bounds how often one request starts again because its credential has changed.
+const maxIssuanceAttempts = 3
 
 // TokenResponse is the document of RFC 6749 section 5.1, with the token's ID and the commit time of its issuance.
 type TokenResponse struct {
@@ -34,20 +39,23 @@ type credential struct {
 	kind          validity.Kind
 	principalName string
 	maxLifetime   time.Duration
+	// expireTime ends the proof: it is the expiry of a secret, or that of a JWT or of the keys that have verified it.
+	expireTime time.Time
 	// refusal is the error if it is not valid. It gives no reason, which only a caller with tessaly:check may learn.
 	refusal error
 }
 
 var (
 	errInvalidClient  = newError(codeInvalidClient, "client_secret is not a valid client secret of the account in client_id")
-	errInvalidSubject = newError(codeInvalidGrant, "subject_token is not a valid native token, or is not one of the account in client_id")
+	errInvalidSubject = newError(codeInvalidRequest, "subject_token is not a valid native token, or is not one of the account in client_id")
 )
 
 // identifySecret gives a malformed secret the zero ID, which has expired.
 func identifySecret(secret string, kind validity.Kind, refusal error) credential {
 	id, _ := token.Parse(secret)
 	return credential{
-		id: id, kind: kind, principalName: registry.TokenPrincipalPrefix + id.String(), maxLifetime: registry.DefaultTokenLifetime, refusal: refusal,
+		id: id, kind: kind, principalName: registry.TokenPrincipalPrefix + id.String(), maxLifetime: registry.DefaultTokenLifetime,
+		expireTime: id.Expiry().Time(), refusal: refusal,
 	}
 }
 
@@ -58,36 +66,79 @@ func (s *Service) IssueToken(ctx context.Context, form url.Values, authorization
 		time.Sleep(refusalDelay)
 		return nil, err
 	}
-	parents := []credential{identifySecret(request.clientSecret, validity.KindClientSecret, errInvalidClient)}
 	// RFC 6749 section 3.2.1 requires the authentication of a client that sends a secret with another grant.
 	if request.clientSecret != "" && request.subjectToken+request.assertion != "" {
-		if _, err := s.authenticate(ctx, parents[0], request.clientID); err != nil {
+		if _, err := s.authenticate(ctx, identifySecret(request.clientSecret, validity.KindClientSecret, errInvalidClient), request.clientID); err != nil {
 			return nil, err
 		}
 	}
-	shard := AllShards
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := s.tryIssuance(ctx, request)
+		if !errors.Is(err, errCredentialChanged) || attemptCount == maxIssuanceAttempts {
+			return response, err
+		}
+	}
+}
+
+// tryIssuance fails with errCredentialChanged if the parent that it has selected no longer allows the issuance. Another rule may.
+func (s *Service) tryIssuance(ctx context.Context, request *tokenRequest) (*TokenResponse, error) {
+	planned, err := s.selectIssuance(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// The leader checks the scopes that a write names, but not that those which it omits are still missing from the account.
+	if planned.omitsScopes {
+		if planned, err = s.planAgain(request, planned, s.state.Synchronize(ctx, planned.shard)); err != nil {
+			return nil, err
+		}
+	}
+	if len(planned.request.GetScopes()) > 0 {
+		return s.commitIssuance(ctx, planned)
+	}
+	// The token has whichever scopes its account has. Only the response lists them, so the write need not wait for the barrier.
+	proofs := make(chan Proof, 1)
+	go func() { proofs <- s.state.Synchronize(ctx, planned.shard) }()
+	response, err := s.commitIssuance(ctx, planned)
+	if proof := <-proofs; err == nil {
+		record, _ := s.state.Lookup(planned.parent.id)
+		response.Scope, err = strings.Join(validity.ComputeEffectiveScopes(record.AccountScopes, nil), " "), proof(planned.shard)
+	}
+	return response, err
+}
+
+// planAgain returns the issuance of the same parent on a current index.
+func (s *Service) planAgain(request *tokenRequest, planned *issuance, proof Proof) (*issuance, error) {
+	current, err := s.planIssuance(request, planned.parent)
+	if err != nil {
+		err = errCredentialChanged
+	}
+	return current, cmp.Or(proof(planned.shard), err)
+}
+
+// selectIssuance returns the issuance of the first parent that the index and its rate limit allow.
+func (s *Service) selectIssuance(ctx context.Context, request *tokenRequest) (planned *issuance, err error) {
+	parents, shard := []credential{identifySecret(request.clientSecret, validity.KindClientSecret, errInvalidClient)}, AllShards
 	if request.subjectToken != "" {
 		parents[0] = identifySecret(request.subjectToken, validity.KindAccessToken, errInvalidSubject)
 	}
 	if request.assertion == "" {
 		_, shard = s.state.Lookup(parents[0].id)
 	}
-	var planned *issuance
 	err = s.confirmRefusal(ctx, shard, func() (err error) {
 		if request.assertion != "" {
 			parents, err = s.matchRules(ctx, request)
 		}
 		for _, parent := range parents {
-			if planned, err = s.planIssuance(request, parent); err == nil {
-				break
+			if planned, err = s.planIssuance(request, parent); err != nil {
+				continue
+			} else if s.limiter.tryAcquire(planned.limiterKey, time.Now()) {
+				return nil
 			}
+			err = newError(codeRateLimited, "the credential obtains over %d tokens a second; reuse each until it expires", issuancesPerSecond)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return s.commitIssuance(ctx, planned)
+	return planned, err
 }
 
 // authenticate accepts a client secret only on a current index, because no leader may check it again.
@@ -100,10 +151,9 @@ func (s *Service) authenticate(ctx context.Context, client credential, account s
 	if err != nil {
 		return nil, err
 	}
-	if err := s.state.Synchronize(ctx, shard); err != nil {
-		return nil, err
-	}
-	return s.findValidRecord(client, account)
+	proof := s.state.Synchronize(ctx, shard)
+	record, err := s.findValidRecord(client, account)
+	return record, cmp.Or(proof(shard), err)
 }
 
 // findValidRecord accepts any account if account is empty.
@@ -122,11 +172,15 @@ func (s *Service) findValidRecord(parent credential, account string) (*index.Rec
 	return record, nil
 }
 
-// issuance is a write that the index allows, and that has been charged to its parent's rate limit.
+// issuance is a write that the index allows.
 type issuance struct {
-	parent   credential
-	request  *tessalyv1.IssueTokenRequest
-	response *TokenResponse
+	parent     credential
+	shard      int
+	limiterKey limiterKey
+	// omitsScopes is set if the default scopes lack one that the parent names.
+	omitsScopes bool
+	request     *tessalyv1.IssueTokenRequest
+	response    *TokenResponse
 }
 
 func (s *Service) planIssuance(request *tokenRequest, parent credential) (*issuance, error) {
@@ -142,9 +196,6 @@ func (s *Service) planIssuance(request *tokenRequest, parent credential) (*issua
 	if ancestors := record.Lineage.GetAncestors(); len(ancestors) > 0 {
 		key = limiterKey{rootID: ancestors[0], isDescendant: true}
 	}
-	if !s.limiter.tryAcquire(key, time.Now()) {
-		return nil, newError(codeRateLimited, "the credential obtains over %d tokens a second; reuse each until it expires", issuancesPerSecond)
-	}
 	now, lifetime := s.state.ReadTime(), parent.maxLifetime
 	lifetime = min(lifetime, cmp.Or(request.maxLifetime, lifetime), cmp.Or(s.topology.GetMaxTokenLifetime(), lifetime))
 	secret, id := token.Generate(parent.id.Slot(), min(token.ExpiryAt(now.Add(lifetime)), parent.id.Expiry()))
@@ -156,7 +207,9 @@ func (s *Service) planIssuance(request *tokenRequest, parent credential) (*issua
 	if request.isExchange {
 		response.IssuedTokenType = typeAccessToken
 	}
-	return &issuance{parent: parent, request: write, response: response}, nil
+	_, shard := s.state.Lookup(parent.id)
+	omitsScopes := len(request.scopes) == 0 && len(write.GetScopes()) < len(record.TokenScopes)
+	return &issuance{parent: parent, shard: shard, limiterKey: key, omitsScopes: omitsScopes, request: write, response: response}, nil
 }
 
 func selectLists(request *tokenRequest, record *index.Record) (scopes, audiences []string, err error) {
@@ -164,7 +217,7 @@ func selectLists(request *tokenRequest, record *index.Record) (scopes, audiences
 		Kind: record.Facts.Kind, AncestorCount: len(record.Lineage.GetAncestors()), Scopes: record.TokenScopes, Audiences: record.Audiences,
 	}
 	if err := parent.CheckEligible(); err != nil {
-		return nil, nil, newError(codeInvalidGrant, "%v", err)
+		return nil, nil, newError(codeInvalidRequest, "%v", err)
 	}
 	scopes, scopeErr := parent.SelectScopes(request.scopes)
 	audiences, audienceErr := parent.SelectAudiences(request.audiences)
@@ -184,27 +237,25 @@ func (s *Service) commitIssuance(ctx context.Context, planned *issuance) (*Token
 	parent, account := planned.parent, planned.request.GetAccount()
 	operation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: planned.request}}
 	planned.request.RequestId = requestid.Generate(operation)
-	result, err := s.state.Write(ctx, buildPrincipal(parent.principalName, account, registry.PermissionWrite, parent.id), operation)
+	result, err := s.state.Write(ctx, parent.buildPrincipal(account, registry.PermissionWrite), operation)
 	if err != nil {
-		return nil, s.convertRejection(ctx, parent, err)
+		return nil, s.convertRejection(ctx, planned, err)
 	}
 	planned.response.CommitTime = result.GetCommitTime().AsTime()
 	return planned.response, nil
 }
 
-// convertRejection returns the OAuth error for the failure of an issuance, which usually shows that the index was behind.
-func (s *Service) convertRejection(ctx context.Context, parent credential, failure error) error {
-	switch apierror.ReasonOf(failure) {
-	case tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+// convertRejection returns the error for the failure of an issuance, which usually shows that the index was behind.
+func (s *Service) convertRejection(ctx context.Context, planned *issuance, failure error) error {
+	switch reason := apierror.ReasonOf(failure); {
+	case reason == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
 		return newError(codeUnauthorizedClient, "%v", failure)
-	case tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION, tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND:
-		_, shard := s.state.Lookup(parent.id)
-		if err := s.state.Synchronize(ctx, shard); err != nil {
+	case reason == tessalyv1.ErrorReason_ERROR_REASON_FAILED_PRECONDITION || reason == tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND:
+		if err := s.state.Synchronize(ctx, planned.shard)(planned.shard); err != nil {
 			return err
 		}
-		_, err := s.findValidRecord(parent, "")
-		return cmp.Or(err, failure)
-	default:
+	case planned.parent.expireTime.After(s.state.ReadTime()):
 		return failure
 	}
+	return fmt.Errorf("%w: %s", errCredentialChanged, failure.Error())
 }

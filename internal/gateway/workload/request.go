@@ -31,7 +31,7 @@ type tokenRequest struct {
 	clientID, clientSecret string
 	subjectToken           string
 	assertion              string
-	// assertionErrorCode depends on whether the assertion is a grant or authenticates the client.
+	// assertionErrorCode depends on whether the assertion is a grant, is exchanged, or authenticates the client.
 	assertionErrorCode string
 	scopes, audiences  []string
 	// maxLifetime is zero unless the caller has asked for one.
@@ -125,7 +125,7 @@ func (r *tokenRequest) readGrant(form url.Values) error {
 }
 
 func (r *tokenRequest) readExchange(form url.Values) error {
-	r.isExchange = true
+	r.isExchange, r.assertionErrorCode = true, codeInvalidRequest
 	switch subject, subjectType := readCredential(form, "subject_token"), form.Get("subject_token_type"); {
 	case subject == "":
 		return newError(codeInvalidRequest, "the body has no subject_token")

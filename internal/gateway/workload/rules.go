@@ -14,13 +14,11 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/gateway/workload/issuerkeys"
-	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/gateway/write"
 )
-
-// keyRefreshInterval is how often a gateway looks for issuers whose keys are missing or due.
-const keyRefreshInterval = 10 * time.Second
 
 // decodeRule returns a record whose strings alias the rule's row.
 func decodeRule(rule *index.Rule, now time.Time) *tessalyv1.FederationRuleRecord {
@@ -40,18 +38,19 @@ func getKeySource(rule *tessalyv1.FederationRule) issuerkeys.Source {
 
 // Run fetches the keys of all rules until ctx ends, so that a gateway has them before an issuer's outage.
 func (s *Service) Run(ctx context.Context) {
-	for ticks := time.Tick(keyRefreshInterval); ; {
+	for ticks := time.Tick(issuerkeys.RefreshPeriod); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case now := <-ticks:
-			sources := make(map[issuerkeys.Source]bool)
+			ruleIDs := make(map[issuerkeys.Source][]token.ID)
 			for _, rule := range s.state.ListRules() {
 				if !rule.Facts.IsRevoked() {
-					sources[getKeySource(decodeRule(&rule, now).GetRule())] = true
+					source := getKeySource(decodeRule(&rule, now).GetRule())
+					ruleIDs[source] = append(ruleIDs[source], rule.ID)
 				}
 			}
-			s.keys.Refresh(ctx, sources)
+			s.keys.Refresh(ruleIDs)
 		}
 	}
 }
@@ -63,11 +62,12 @@ func FormatRuleKey(record *tessalyv1.FederationRuleRecord) string {
 
 // ListRules returns the rules whose IDs are not revoked.
 func (s *Service) ListRules(ctx context.Context) (records []*tessalyv1.FederationRuleRecord, err error) {
-	if err := s.state.Synchronize(ctx, AllShards); err != nil {
+	proof := s.state.Synchronize(ctx, AllShards)
+	rules, now := s.state.ListRules(), s.state.ReadTime()
+	if err := proof(AllShards); err != nil {
 		return nil, err
 	}
-	now := s.state.ReadTime()
-	for _, rule := range s.state.ListRules() {
+	for _, rule := range rules {
 		if !rule.Facts.Revoked {
 			records = append(records, decodeRule(&rule, now))
 		}
@@ -78,33 +78,22 @@ func (s *Service) ListRules(ctx context.Context) (records []*tessalyv1.Federatio
 	return records, nil
 }
 
-// CreateRule cannot keep two concurrent calls from taking one name, so RevokeRule revokes every rule that has it.
-func (s *Service) CreateRule(
-	ctx context.Context, operator *nodepb.Principal, request *tessalyv1.CreateFederationRuleRequest,
-) (*tessalyv1.WriteResult, error) {
+// CreateRule serves an operator's call.
+func (s *Service) CreateRule(ctx context.Context, begun *write.Request, request *tessalyv1.CreateFederationRuleRequest) (*tessalyv1.WriteResult, error) {
 	rule := request.GetRule()
 	scopeErr, audienceErr := registry.NormalizeTokenLists(&request.Scopes, &request.TokenAudiences)
 	if err := cmp.Or(registry.NormalizeFederationRule(rule), getKeySource(rule).Validate(), scopeErr, audienceErr); err != nil {
 		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
 	}
-	records, err := s.ListRules(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, record := range records {
-		if record.GetRule().GetName() != rule.GetName() {
-			continue
+	return begun.CreateRule(ctx, request, func() (*tessalyv1.FederationRuleRecord, bool, error) {
+		records, err := s.ListRules(ctx)
+		for _, record := range records {
+			if record.GetRule().GetName() == rule.GetName() {
+				return record, isSameRule(record, request), nil
+			}
 		}
-		if !isSameRule(record, request) {
-			return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS,
-				"federation rule=%q already exists, for account=%q; revoke it first, or choose another name", rule.GetName(), record.GetAccount())
-		}
-		return &tessalyv1.WriteResult{TokenId: record.GetRuleId(), AccountUid: record.GetAccountUid(), CommitTime: record.GetCreateTime()}, nil
-	}
-	return s.state.Write(ctx, operator, &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{
-		RequestId: request.GetRequestId(), Account: request.GetAccount(), FederationRule: rule,
-		Scopes: request.GetScopes(), Audiences: request.GetTokenAudiences(),
-	}}})
+		return nil, false, err
+	})
 }
 
 func isSameRule(record *tessalyv1.FederationRuleRecord, request *tessalyv1.CreateFederationRuleRequest) bool {
@@ -113,24 +102,24 @@ func isSameRule(record *tessalyv1.FederationRuleRecord, request *tessalyv1.Creat
 		slices.Equal(record.GetTokenAudiences(), request.GetTokenAudiences())
 }
 
-// RevokeRule revokes the rules that it finds even while a shard is unavailable, but then reports an unknown outcome.
-func (s *Service) RevokeRule(ctx context.Context, operator *nodepb.Principal, name string) (result *tessalyv1.WriteResult, err error) {
-	if err := registry.ValidateRuleName(name); err != nil {
+// RevokeRule serves an operator's call.
+func (s *Service) RevokeRule(ctx context.Context, begun *write.Request, request *tessalyv1.RevokeFederationRuleRequest) (*tessalyv1.WriteResult, error) {
+	if err := registry.ValidateRuleName(request.GetName()); err != nil {
 		return nil, err
 	}
-	failure, now := s.state.Synchronize(ctx, AllShards), s.state.ReadTime()
+	var named write.NamedRules
+	proof, now := s.state.Synchronize(ctx, AllShards), s.state.ReadTime()
 	for _, rule := range s.state.ListRules() {
-		if decodeRule(&rule, now).GetRule().GetName() == name {
-			result, err = s.state.Write(ctx, operator, buildRevocation(rule.ID))
-			failure = cmp.Or(err, failure)
+		switch {
+		case decodeRule(&rule, now).GetRule().GetName() != request.GetName():
+		case rule.Facts.Revoked:
+			named.RevokedIDs = append(named.RevokedIDs, rule.ID)
+		default:
+			named.UnrevokedIDs = append(named.UnrevokedIDs, rule.ID)
 		}
 	}
-	switch {
-	case failure != nil:
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "federation rule=%q may not be revoked: %v", name, failure)
-	case result == nil:
-		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND, "federation rule=%q does not exist", name)
-	default:
-		return result, nil
+	for shard := range int(s.topology.Get().GetShardCount()) {
+		named.ShardErrors = append(named.ShardErrors, proof(shard))
 	}
+	return begun.RevokeRule(ctx, request, named)
 }

@@ -41,7 +41,7 @@ type writeCall struct {
 
 var writeSteps = [...]func(*writeCall) error{
 	// Validate the request as it arrived.
-	(*writeCall).confirmIneligibleRequest, (*writeCall).classifyRequest, (*writeCall).admitRequest,
+	(*writeCall).confirmIneligibleRequest, (*writeCall).classifyRequest, (*writeCall).rejectRuleCreations, (*writeCall).admitRequest,
 	// Resolve it to parts for the shards, and check what depends on those.
 	(*writeCall).resolveReferences, (*writeCall).prepareParts, (*writeCall).checkLifetimes, (*writeCall).checkPrefixRequestID,
 	// Commit what must precede the parts.

@@ -72,6 +72,7 @@ func (p *forwardedPart) buildRequest(leader *routing.Route) *nodepb.WriteRequest
 		Fingerprint:            p.write.fingerprint,
 		UnresolvedSecrets:      s.unresolvedSecrets,
 		Operations:             p.operations,
+		RuleStep:               p.ruleStep,
 		ArrivalTime:            s.arrival.computeTime(p.shard.number),
 		KnownCommitTime:        s.arrival.commitTimes.getTime(p.shard.number),
 		HasChosenId:            s.hasChosenID,

@@ -9,6 +9,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 // minLargeRequestBytes of documents take about 2 ms to compress.
@@ -99,6 +100,8 @@ type writePart struct {
 	// indexes holds each operation's index in the request.
 	indexes []int
 	results []*tessalyv1.WriteResult
+	// ruleStep is that of nodepb.WriteRequest.
+	ruleStep *nodepb.RuleStep
 }
 
 func (s *writeSender) split(operations []*tessalyv1.Operation, prepared []registry.Prepared) ([]*writePart, error) {

@@ -1,120 +1,226 @@
 // Package issuerkeys fetches and caches the public keys with which the issuers of federation rules sign JWTs.
+//
+// A rule uses only keys from a fetch that started after the rule's creation. It uses them for maxCheckAge after the gateway last
+// tried the issuer, and for no longer than maxKeyAge after their fetch. See journal/bug-withdrawn-signing-key.md.
 package issuerkeys
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (
-	// refreshInterval bounds how long a key is accepted after a reachable issuer has withdrawn it, apart from the interval of Refresh.
-	refreshInterval = time.Minute
+	// RefreshPeriod is the interval between the calls of Cache.Refresh.
+	RefreshPeriod = 10 * time.Second
+	// refreshAge is the age from which Refresh fetches keys again.
+	refreshAge = time.Minute
+	// maxCheckAge bounds how long a key is accepted after a reachable issuer has withdrawn it. No request waits for a regular refresh.
+	maxCheckAge = refreshAge + RefreshPeriod + 2*fetchTimeout
+	// maxKeyAge is that bound for an unreachable issuer, and so the longest outage that its workloads do not notice.
+	maxKeyAge = time.Hour
 	// minFetchInterval bounds the load that JWTs with unknown keys cause at an issuer.
 	minFetchInterval = time.Second
-	// unusedRetention keeps a source's keys while the shard of its rule is reloaded.
-	unusedRetention = time.Hour
-	fetchTimeout    = 5 * time.Second
+	fetchTimeout     = 5 * time.Second
 )
 
-// Cache keeps each source's last keys for as long as its fetches fail. It is safe for concurrent use.
+// Options configures a Cache.
+type Options struct {
+	// Directory has the keys across restarts. It is created when needed.
+	Directory string
+	// ReadTime returns the cluster's time.
+	ReadTime func() time.Time
+	Logger   *slog.Logger
+}
+
+// Cache is safe for concurrent use.
 type Cache struct {
-	logger  *slog.Logger
-	mutex   sync.Mutex
-	entries map[Source]*cacheEntry
+	options Options
+	// fileMutex serializes the changes of files. It is taken before mutex.
+	fileMutex sync.Mutex
+	mutex     sync.Mutex
+	entries   map[Source]*cacheEntry
 }
 
 type cacheEntry struct {
 	// fetchMutex serializes the fetches, so that an older key set never replaces a newer one. Cache.mutex guards the other fields.
 	fetchMutex sync.Mutex
-	keys       []jose.JSONWebKey
-	fetchTime  time.Time
-	useTime    time.Time
-	// scheduled is the fetch that has not started yet, or nil.
-	scheduled *fetch
+	// fetched is the last successful fetch, or nil. For a source with fixed keys, it has only those.
+	fetched *fetchedKeys
+	// ruleIDs has the rules that are known to exist.
+	ruleIDs map[token.ID]bool
+	// checkTime is the start of the last fetch that has ended in this process, and hasFailed is its outcome.
+	checkTime instant
+	hasFailed bool
+	// startTime is the start of the last fetch.
+	startTime time.Time
+	useTime   time.Time
+	// scheduled is closed at the end of the fetch that has not started yet. It is nil if there is none.
+	scheduled chan struct{}
 }
 
-// fetch has its results once done is closed.
-type fetch struct {
-	done chan struct{}
-	keys []jose.JSONWebKey
-	err  error
+// fetchedKeys is immutable.
+type fetchedKeys struct {
+	encoded   []byte
+	keys      []jose.JSONWebKey
+	startTime instant
+	// ruleIDs has the rules that existed at startTime.
+	ruleIDs map[token.ID]bool
 }
 
-// NewCache returns an empty cache.
-func NewCache(logger *slog.Logger) *Cache {
-	return &Cache{logger: logger, entries: make(map[Source]*cacheEntry)}
+// instant is a reading of two clocks. The cluster's time continues through a pause or a restart, and the monotonic one never steps back.
+type instant struct{ wall, monotonic time.Time }
+
+func (c *Cache) readClocks() instant {
+	return instant{wall: c.options.ReadTime(), monotonic: time.Now()}
+}
+
+func (i instant) computeAge(now instant) time.Duration {
+	return max(now.wall.Sub(i.wall).Abs(), now.monotonic.Sub(i.monotonic))
+}
+
+// Keys is what a cache knows of one rule's keys.
+type Keys struct {
+	// Usable may verify JWTs until ExpireTime. It is empty if the rule needs a fetch, or the issuer has no signature key.
+	Usable     []jose.JSONWebKey
+	ExpireTime time.Time
+	// IsIssuerFailing is set if the last fetch has failed.
+	IsIssuerFailing bool
+	// IsCurrent is set if it has succeeded, and its keys are usable for the rule.
+	IsCurrent bool
+}
+
+// NewCache returns a cache with the keys in options.Directory.
+func NewCache(options Options) *Cache {
+	cache := &Cache{options: options, entries: make(map[Source]*cacheEntry)}
+	cache.loadFiles()
+	return cache
 }
 
 func (c *Cache) getEntryLocked(source Source) *cacheEntry {
-	if c.entries[source] == nil {
-		c.entries[source] = new(cacheEntry)
+	entry := c.entries[source]
+	if entry == nil {
+		entry = &cacheEntry{ruleIDs: make(map[token.ID]bool)}
+		if c.entries[source] = entry; source.JWKS != "" {
+			parsed, err := parseKeySet([]byte(source.JWKS))
+			entry.fetched = &fetchedKeys{keys: parsed.keys}
+			c.reportUnusableKeys(source, errors.Join(err, parsed.unusable))
+		}
 	}
-	c.entries[source].useTime = time.Now()
-	return c.entries[source]
+	entry.useTime = time.Now()
+	return entry
 }
 
-// GetKeys returns the last keys that were fetched, without waiting.
-func (c *Cache) GetKeys(source Source) []jose.JSONWebKey {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.getEntryLocked(source).keys
-}
-
-// FetchKeys returns the result of a fetch that starts after the call.
-func (c *Cache) FetchKeys(ctx context.Context, source Source) ([]jose.JSONWebKey, error) {
-	c.mutex.Lock()
-	scheduled := c.scheduleFetchLocked(ctx, source)
-	c.mutex.Unlock()
-	select {
-	case <-scheduled.done:
-		return scheduled.keys, scheduled.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (c *Cache) reportUnusableKeys(source Source, cause error) {
+	if cause != nil {
+		c.options.Logger.Warn("some keys of a federation rule's issuer verify no JWT", "issuer", source.Issuer, "error", cause)
 	}
 }
 
-// Refresh starts the fetches that are due for the sources, and evicts the unused ones.
-func (c *Cache) Refresh(ctx context.Context, sources map[Source]bool) {
+// GetKeys does not wait.
+func (c *Cache) GetKeys(source Source, ruleID token.ID) Keys {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.entries, func(_ Source, entry *cacheEntry) bool { return time.Since(entry.useTime) > unusedRetention })
-	for source := range sources {
-		if entry := c.getEntryLocked(source); entry.keys == nil || time.Since(entry.fetchTime) >= refreshInterval {
-			c.scheduleFetchLocked(ctx, source)
+	entry, now := c.getEntryLocked(source), c.readClocks()
+	if source.JWKS != "" {
+		return Keys{Usable: entry.fetched.keys, ExpireTime: now.wall.Add(maxKeyAge), IsCurrent: true}
+	}
+	result := Keys{IsIssuerFailing: entry.hasFailed}
+	if fetched := entry.fetched; fetched != nil && fetched.ruleIDs[ruleID] {
+		if lifetime := min(maxCheckAge-entry.checkTime.computeAge(now), maxKeyAge-fetched.startTime.computeAge(now)); lifetime > 0 {
+			result.Usable, result.ExpireTime, result.IsCurrent = fetched.keys, now.wall.Add(lifetime), !entry.hasFailed
+		}
+	}
+	return result
+}
+
+// StartFetch returns a channel that is closed at the end of a fetch that starts after the call. The source must not have fixed keys.
+func (c *Cache) StartFetch(source Source, ruleID token.ID) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.getEntryLocked(source)
+	entry.ruleIDs[ruleID] = true
+	return c.scheduleFetchLocked(source, entry)
+}
+
+// Refresh takes the IDs of all rules by source. It starts the fetches that are due, and evicts the sources whose keys have expired unused.
+func (c *Cache) Refresh(rules map[Source][]token.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.readClocks()
+	for source, ruleIDs := range rules {
+		entry := c.getEntryLocked(source)
+		if source.JWKS != "" {
+			continue
+		}
+		isDue := entry.fetched == nil || max(entry.fetched.startTime.computeAge(now), entry.checkTime.computeAge(now)) >= refreshAge
+		// A scheduled fetch may be for a rule that is newer than the argument.
+		if entry.scheduled == nil {
+			clear(entry.ruleIDs)
+		}
+		for _, id := range ruleIDs {
+			entry.ruleIDs[id], isDue = true, isDue || !entry.fetched.ruleIDs[id]
+		}
+		if isDue {
+			c.scheduleFetchLocked(source, entry)
+		}
+	}
+	for source, entry := range c.entries {
+		if time.Since(entry.useTime) > maxKeyAge {
+			if delete(c.entries, source); source.JWKS == "" {
+				go c.updateFile(source)
+			}
 		}
 	}
 }
 
-func (c *Cache) scheduleFetchLocked(ctx context.Context, source Source) *fetch {
-	entry := c.getEntryLocked(source)
+func (c *Cache) scheduleFetchLocked(source Source, entry *cacheEntry) <-chan struct{} {
 	if entry.scheduled == nil {
-		entry.scheduled = &fetch{done: make(chan struct{})}
-		time.AfterFunc(time.Until(entry.fetchTime.Add(minFetchInterval)), func() { c.runFetch(context.WithoutCancel(ctx), source, entry) })
+		entry.scheduled = make(chan struct{})
+		time.AfterFunc(time.Until(entry.startTime.Add(minFetchInterval)), func() {
+			// A stalled disk delays neither requests nor later fetches.
+			if c.runFetch(source, entry) {
+				c.updateFile(source)
+			}
+		})
 	}
 	return entry.scheduled
 }
 
-func (c *Cache) runFetch(ctx context.Context, source Source, entry *cacheEntry) {
+func (c *Cache) runFetch(source Source, entry *cacheEntry) (hasSucceeded bool) {
 	entry.fetchMutex.Lock()
 	defer entry.fetchMutex.Unlock()
 	c.mutex.Lock()
-	running := entry.scheduled
-	entry.scheduled, entry.fetchTime = nil, time.Now()
+	defer close(entry.scheduled)
+	next, previous := &fetchedKeys{startTime: c.readClocks(), ruleIDs: maps.Clone(entry.ruleIDs)}, entry.fetched
+	entry.scheduled, entry.startTime = nil, time.Now()
 	c.mutex.Unlock()
-	defer close(running.done)
 
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
-	if running.keys, running.err = source.fetchKeys(ctx); running.err != nil {
-		c.logger.Warn("cannot fetch the keys of a federation rule's issuer", "issuer", source.Issuer, "error", running.err)
-		return
+	var parsed keySet
+	var err error
+	// A key set without a usable key is a success, because it withdraws the earlier ones.
+	if next.encoded, err = source.fetchKeySet(ctx); err == nil {
+		parsed, err = parseKeySet(next.encoded)
+	}
+	if err != nil {
+		c.options.Logger.Warn("cannot fetch the keys of a federation rule's issuer", "issuer", source.Issuer, "error", err)
+	} else if previous == nil || !bytes.Equal(previous.encoded, next.encoded) {
+		c.reportUnusableKeys(source, parsed.unusable)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry.keys = running.keys
+	if entry.checkTime, entry.hasFailed = next.startTime, err != nil; err == nil {
+		next.keys, entry.fetched = parsed.keys, next
+	}
+	return err == nil
 }

@@ -2,7 +2,6 @@ package issuerkeys
 
 import (
 	"context"
-	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -12,14 +11,9 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-
-	"github.com/go-jose/go-jose/v4"
 )
 
-const (
-	maxDocumentBytes = 1 << 20
-	minRSABits       = 2048
-)
+const maxDocumentBytes = 1 << 20
 
 // Source is the origin of a federation rule's keys: JWKS if that is set, and otherwise the issuer.
 type Source struct {
@@ -29,11 +23,11 @@ type Source struct {
 // Validate checks the source without contacting it.
 func (s Source) Validate() error {
 	if s.JWKS != "" {
-		keys, hasSecret, err := parseKeySet([]byte(s.JWKS))
-		if hasSecret {
+		parsed, err := parseKeySet([]byte(s.JWKS))
+		if parsed.hasSecret {
 			return errors.New("jwks: a key is private or symmetric, expected only public keys")
-		} else if err == nil && len(keys) == 0 {
-			return fmt.Errorf(`jwks: "keys" has no signature key of type EC, Ed25519, or RSA with at least %d bits`, minRSABits)
+		} else if err == nil && len(parsed.keys) == 0 {
+			return errors.Join(fmt.Errorf(`jwks: "keys" has no signature key of type EC, Ed25519, or RSA with at least %d bits`, minRSABits), parsed.unusable)
 		}
 		return err
 	}
@@ -58,48 +52,8 @@ func (s Source) buildRoots() (roots *x509.CertPool, err error) {
 	return roots, err
 }
 
-// parseKeySet returns the public signature keys, which may be none. It skips those of unknown types, as RFC 7517 section 5 advises.
-func parseKeySet(encoded []byte) (keys []jose.JSONWebKey, hasSecret bool, err error) {
-	var set struct{ Keys json.RawMessage }
-	if err := json.Unmarshal(encoded, &set); err != nil {
-		return nil, false, fmt.Errorf("jwks: %w", err)
-	}
-	// Issuers that are written in Go encode an empty array as null.
-	var encodedKeys []json.RawMessage
-	if json.Unmarshal(set.Keys, &encodedKeys) != nil {
-		return nil, false, errors.New(`jwks: "keys" is missing or has another type, expected an array`)
-	}
-	for _, encodedKey := range encodedKeys {
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(encodedKey) != nil {
-			continue
-		}
-		if !key.IsPublic() {
-			// A published private key can forge the signatures of its public key, so none counts.
-			return nil, true, nil
-		}
-		if rsaKey, isRSA := key.Key.(*rsa.PublicKey); key.Use != "enc" && (!isRSA || rsaKey.N.BitLen() >= minRSABits) {
-			keys = append(keys, key)
-		}
-	}
-	return keys, false, nil
-}
-
-// fetchKeys succeeds for a key set without a usable key, because that withdraws the earlier ones.
-func (s Source) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
-	encoded, err := s.fetchKeySet(ctx)
-	if err != nil {
-		return nil, err
-	}
-	keys, _, err := parseKeySet(encoded)
-	return keys, err
-}
-
 // fetchKeySet follows OpenID Connect Discovery, without redirects.
 func (s Source) fetchKeySet(ctx context.Context) ([]byte, error) {
-	if s.JWKS != "" {
-		return []byte(s.JWKS), nil
-	}
 	roots, err := s.buildRoots()
 	if err != nil {
 		return nil, err
