@@ -592,7 +592,9 @@ type TopologyChange struct {
 	//	*TopologyChange_DrainNode
 	//	*TopologyChange_RemoveNode
 	//	*TopologyChange_SetVotersPerZone
-	Change        isTopologyChange_Change `protobuf_oneof:"change"`
+	Change isTopologyChange_Change `protobuf_oneof:"change"`
+	// Set if an operator has asked for the change.
+	Request       *ChangeRequest `protobuf:"bytes,20,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +677,13 @@ func (x *TopologyChange) GetSetVotersPerZone() *v1.SetVotersPerZoneRequest {
 		if x, ok := x.Change.(*TopologyChange_SetVotersPerZone); ok {
 			return x.SetVotersPerZone
 		}
+	}
+	return nil
+}
+
+func (x *TopologyChange) GetRequest() *ChangeRequest {
+	if x != nil {
+		return x.Request
 	}
 	return nil
 }
@@ -828,7 +837,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
 	"member_ids\x18\x03 \x03(\x06R\tmemberIds\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
-	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\"\xdf\x02\n" +
+	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\"\x99\x03\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\badd_node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\aaddNode\x128\n" +
 	"\vupdate_node\x18\x02 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\n" +
@@ -837,7 +846,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"drain_node\x18\x03 \x01(\v2\x1c.tessaly.v1.DrainNodeRequestH\x00R\tdrainNode\x12@\n" +
 	"\vremove_node\x18\x04 \x01(\v2\x1d.tessaly.v1.RemoveNodeRequestH\x00R\n" +
 	"removeNode\x12T\n" +
-	"\x13set_voters_per_zone\x18\x05 \x01(\v2#.tessaly.v1.SetVotersPerZoneRequestH\x00R\x10setVotersPerZoneB\b\n" +
+	"\x13set_voters_per_zone\x18\x05 \x01(\v2#.tessaly.v1.SetVotersPerZoneRequestH\x00R\x10setVotersPerZone\x128\n" +
+	"\arequest\x18\x14 \x01(\v2\x1e.tessaly.node.v1.ChangeRequestR\arequestB\b\n" +
 	"\x06change\"F\n" +
 	"\rMetadataEntry\x125\n" +
 	"\btopology\x18\x01 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology2\xf3\x01\n" +
@@ -880,9 +890,10 @@ var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*v1.DrainNodeRequest)(nil),        // 15: tessaly.v1.DrainNodeRequest
 	(*v1.RemoveNodeRequest)(nil),       // 16: tessaly.v1.RemoveNodeRequest
 	(*v1.SetVotersPerZoneRequest)(nil), // 17: tessaly.v1.SetVotersPerZoneRequest
-	(*logentry.Position)(nil),          // 18: tessaly.logentry.v1.Position
-	(*v1.GetNodeStatusRequest)(nil),    // 19: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),              // 20: tessaly.v1.NodeStatus
+	(*ChangeRequest)(nil),              // 18: tessaly.node.v1.ChangeRequest
+	(*logentry.Position)(nil),          // 19: tessaly.logentry.v1.Position
+	(*v1.GetNodeStatusRequest)(nil),    // 20: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 21: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	11, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
@@ -901,22 +912,23 @@ var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	15, // 13: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
 	16, // 14: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
 	17, // 15: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
-	13, // 16: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 17: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	18, // 18: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 19: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	13, // 20: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	6,  // 21: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	19, // 22: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 23: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	13, // 24: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	13, // 25: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	20, // 26: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 16: tessaly.node.v1.TopologyChange.request:type_name -> tessaly.node.v1.ChangeRequest
+	13, // 17: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	4,  // 18: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	19, // 19: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 20: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	13, // 21: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	6,  // 22: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	20, // 23: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	1,  // 24: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	13, // 25: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	13, // 26: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	21, // 27: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }

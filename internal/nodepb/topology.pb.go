@@ -40,6 +40,8 @@ type Topology struct {
 	LostStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// How many voters each group should have in each of its three zones. Zero means one.
 	VotersPerZone uint32 `protobuf:"varint,20,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	// The results of the operators' requests within registry.RequestRetention, oldest first.
+	RecentChanges []*ChangeResult `protobuf:"bytes,60,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,139 @@ func (x *Topology) GetVotersPerZone() uint32 {
 	return 0
 }
 
+func (x *Topology) GetRecentChanges() []*ChangeResult {
+	if x != nil {
+		return x.RecentChanges
+	}
+	return nil
+}
+
+// ChangeRequest identifies one attempt of an operator's change of the membership.
+type ChangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of the request's ID and content, which is the same for all attempts.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// When the attempt reached a node, in Unix nanoseconds.
+	ArrivalTime   int64 `protobuf:"fixed64,2,opt,name=arrival_time,json=arrivalTime,proto3" json:"arrival_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRequest) Reset() {
+	*x = ChangeRequest{}
+	mi := &file_internal_nodepb_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRequest) ProtoMessage() {}
+
+func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
+func (*ChangeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangeRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetArrivalTime() int64 {
+	if x != nil {
+		return x.ArrivalTime
+	}
+	return 0
+}
+
+// ChangeResult is the result of every attempt with the key.
+type ChangeResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// When the leader decided, in Unix nanoseconds.
+	Time int64 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	// A tessaly.v1.ErrorReason, or zero if the change was accepted.
+	ErrorReason   int32  `protobuf:"varint,3,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeResult) Reset() {
+	*x = ChangeResult{}
+	mi := &file_internal_nodepb_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeResult) ProtoMessage() {}
+
+func (x *ChangeResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
+func (*ChangeResult) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangeResult) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ChangeResult) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ChangeResult) GetErrorReason() int32 {
+	if x != nil {
+		return x.ErrorReason
+	}
+	return 0
+}
+
+func (x *ChangeResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -171,7 +306,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_nodepb_topology_proto_msgTypes[1]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +318,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_topology_proto_msgTypes[1]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +331,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{1}
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetName() string {
@@ -303,7 +438,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_internal_nodepb_topology_proto_msgTypes[2]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +450,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_topology_proto_msgTypes[2]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +463,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -378,7 +513,7 @@ type PendingRecovery struct {
 
 func (x *PendingRecovery) Reset() {
 	*x = PendingRecovery{}
-	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +525,7 @@ func (x *PendingRecovery) String() string {
 func (*PendingRecovery) ProtoMessage() {}
 
 func (x *PendingRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_topology_proto_msgTypes[3]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +538,7 @@ func (x *PendingRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecovery.ProtoReflect.Descriptor instead.
 func (*PendingRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingRecovery) GetAwaitsVault() bool {
@@ -459,7 +594,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +606,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_topology_proto_msgTypes[4]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +619,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Contradiction) GetShard() uint32 {
@@ -531,7 +666,7 @@ type ContradictionList struct {
 
 func (x *ContradictionList) Reset() {
 	*x = ContradictionList{}
-	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +678,7 @@ func (x *ContradictionList) String() string {
 func (*ContradictionList) ProtoMessage() {}
 
 func (x *ContradictionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_topology_proto_msgTypes[5]
+	mi := &file_internal_nodepb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +691,7 @@ func (x *ContradictionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionList.ProtoReflect.Descriptor instead.
 func (*ContradictionList) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContradictionList) GetContradictions() []*Contradiction {
@@ -570,7 +705,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\x9e\x04\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xe4\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -583,10 +718,19 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12Y\n" +
 	"\x10former_addresses\x18\f \x03(\v2..tessaly.node.v1.Topology.FormerAddressesEntryR\x0fformerAddresses\x12$\n" +
 	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x12&\n" +
-	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x1aB\n" +
+	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12D\n" +
+	"\x0erecent_changes\x18< \x03(\v2\x1d.tessaly.node.v1.ChangeResultR\rrecentChanges\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\rChangeRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\farrival_time\x18\x02 \x01(\x10R\varrivalTime\"|\n" +
+	"\fChangeResult\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\x12!\n" +
+	"\ferror_reason\x18\x03 \x01(\x05R\verrorReason\x12#\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\"\x87\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -637,28 +781,31 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*Topology)(nil),          // 0: tessaly.node.v1.Topology
-	(*Node)(nil),              // 1: tessaly.node.v1.Node
-	(*GroupPlacement)(nil),    // 2: tessaly.node.v1.GroupPlacement
-	(*PendingRecovery)(nil),   // 3: tessaly.node.v1.PendingRecovery
-	(*Contradiction)(nil),     // 4: tessaly.node.v1.Contradiction
-	(*ContradictionList)(nil), // 5: tessaly.node.v1.ContradictionList
-	nil,                       // 6: tessaly.node.v1.Topology.FormerAddressesEntry
+	(*ChangeRequest)(nil),     // 1: tessaly.node.v1.ChangeRequest
+	(*ChangeResult)(nil),      // 2: tessaly.node.v1.ChangeResult
+	(*Node)(nil),              // 3: tessaly.node.v1.Node
+	(*GroupPlacement)(nil),    // 4: tessaly.node.v1.GroupPlacement
+	(*PendingRecovery)(nil),   // 5: tessaly.node.v1.PendingRecovery
+	(*Contradiction)(nil),     // 6: tessaly.node.v1.Contradiction
+	(*ContradictionList)(nil), // 7: tessaly.node.v1.ContradictionList
+	nil,                       // 8: tessaly.node.v1.Topology.FormerAddressesEntry
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
-	1, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
-	2, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
-	2, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
-	6, // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
-	3, // 4: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
-	4, // 5: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
+	4, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
+	4, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
+	8, // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
+	2, // 4: tessaly.node.v1.Topology.recent_changes:type_name -> tessaly.node.v1.ChangeResult
+	5, // 5: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
+	6, // 6: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -672,7 +819,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
