@@ -13,5 +13,22 @@ the clocks never disagree, and it passes.
 
 ## A long run exceeded the allocation limit
 
-Seed 8001524 ran for 57 s without a garbage collection. A higher limit would only move that boundary, and several runs share a machine's memory. The sandbox now collects once the heap has 90% of the limit, so only live data or a
+Seed 8001524 ran for 57 s without a garbage collection. A higher limit would only move that boundary, and several runs share a machine's memory. The sandbox now collects once the heap has 75% of the limit, so only live data or a
 runaway loop ends a run. With the threshold lowered to 25%, six of six seeds passed.
+
+## A mutant could survive by chance
+
+The search had no fixed seeds and stopped at 300. I ran each of the 44 mutants until three seeds had detected it, or for 60 seeds.
+
+| Mutant | Seeds that detected it |
+|---|---|
+| A provisional authorization uses any proof | 1 of 60, and 6 of 16 with the new fault `outdated-gateways` |
+| A promise ignores the leases | 3 of 48 |
+| A release is not counted | 3 of 47 |
+| An authorization outlasts its route | 3 of 35 |
+| A seed ignores a newer log | 3 of 33 |
+| A provisional write is denied | 3 of 29 |
+| A voter does not record its confirmations | 3 of 25 |
+| Every other | 3 of at most 12 |
+
+The cap is now 1,000 seeds, which costs nothing unless a mutant survives. At a third of the lowest measured rate, a search then fails once in 10^9 runs.

@@ -144,6 +144,7 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | `kill`, `restart`, `pause`, `freeze` | SIGKILL, SIGTERM or SIGSTOP; a pause that also stops the machine's clocks and timers |
 | `reboot`, `power-cycle`, `unsynced-power-cycle` | A machine or zone, or every machine, loses power and some of its unsynced writes; the last does so during slow fsyncs |
 | `partition`, `store-partition`, `one-way`, `partial-partition` | A node or zone is cut off: from all, from the stores only, in one direction, or on random links |
+| `outdated-gateways` | One gateway after another receives nothing from the stores, which still receive its writes |
 | `delay`, `stall`, `reset` | Links slow down; single connections stop for a while, or are reset |
 | `slow-disk`, `slow-apply`, `slow-successor`, `clock` | Slow fsyncs; slow applies; a shard is handed to a store that applies nothing; a stepped wall clock |
 | `transfer`, `cut-transfers`, `returning-leaders`, `failovers` | A leader hands over; all do while a lease holder is cut off; they move away and back while writes to them are held; several leaders in a row are deposed with uncommitted entries |
@@ -154,6 +155,7 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | `sealed-disk`, `sealed-first-host`, `sealed-backup` | A store returns to its sealed disk after it has run from that disk, on another host or from a backup |
 | `six-voters`, `nine-voters`, `set-voters` | The first two select the layout for the other faults. The third changes the setting during them. |
 | `two-machines`, `zone-and-machine`, `alternating-zones`, `dead-machine`, `zone-and-disk` | The [compound failures](../docs/replication.md#voters) through which six or nine voters must serve |
+| `stalled-voters`, `slow-zone` | The disks of a zone or a machine stall, or a zone's links slow down. Ten seconds later, a further machine or zone is killed. |
 | `restored-zone`, `two-older-disks` | A zone's disks, or any two of six, are rolled back while the rest of their majority is away |
 | `forgotten-vote`, `forgotten-acknowledgement`, `duplicate-process` | Two majorities of five or nine voters share only one store, in two incarnations |
 | `divergence` | After the last request, two disks are rolled back with their marks. A replica must report that. |

@@ -30,7 +30,7 @@ var (
 )
 
 // waitForVoters waits until every group has a leader and voterCount voters, and the status reports the expected tolerance.
-func (c *testCluster) waitForVoters(voterCount int, expected faultTolerance) {
+func (c *testCluster) waitForVoters(voterCount int, expected faultTolerance, flags ...string) {
 	c.t.Helper()
 	type groupStatus struct {
 		Leader string   `json:"leader"`
@@ -42,7 +42,7 @@ func (c *testCluster) waitForVoters(voterCount int, expected faultTolerance) {
 			Shards         []groupStatus  `json:"shards"`
 			Metadata       groupStatus    `json:"metadata"`
 		}
-		c.newRunner().decodeJSON(&status, exitSuccess, "--timeout", testTimeout.String(), "cluster", "status")
+		c.newRunner().decodeJSON(&status, exitSuccess, append(flags, "--timeout", testTimeout.String(), "cluster", "status")...)
 		differs := func(group groupStatus) bool { return group.Leader == "" || len(group.Voters) != voterCount }
 		if status.FaultTolerance != expected || slices.ContainsFunc(append(status.Shards, status.Metadata), differs) {
 			return fmt.Errorf("status=%+v, expected voter_count=%d fault_tolerance=%+v", status, voterCount, expected)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -16,7 +17,6 @@ import (
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -88,6 +88,7 @@ func (n *node) buildProcessStatus() *tessalyv1.ProcessStatus {
 func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 	host := n.host.Status()
 	result := &tessalyv1.StoreStatus{LogBytes: uint64(host.LogBytes), DiskStalled: host.DiskStalled}
+	result.UnresponsiveStores = placement.NameStores(n.topology, n.host.ListUnresponsivePeers())
 	shards := n.describeShards()
 	for _, replica := range n.host.Replicas() {
 		state := replica.Status()
@@ -105,6 +106,7 @@ func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 			Voters:        placement.NameStores(n.topology, voters),
 			Learners:      placement.NameStores(n.topology, state.Configuration.Learners),
 			AwaitedStores: placement.NameStores(n.topology, state.AwaitedStores),
+			LaggingStores: placement.NameStores(n.topology, state.ListLaggingFollowers()),
 		})
 	}
 	return result
@@ -147,6 +149,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 		result.Metadata, result.Shards = groups[placement.MetadataGroup], groups[placement.MetadataGroup+1:]
 		result.VotersPerZone, result.FaultTolerance = uint32(placement.GetVotersPerZone(current)), placement.AssessFaultTolerance(result)
 		reportLaggingVoters(result.Nodes)
+		reportBrokenLinks(result.Nodes, groups)
 	}
 	return result
 }
@@ -164,16 +167,13 @@ func (n *node) fetchNodeStatus(ctx context.Context, name string) (*tessalyv1.Nod
 	return nodepb.NewNodeStatusServiceClient(connection).GetNodeStatus(ctx, &tessalyv1.GetNodeStatusRequest{})
 }
 
-// reportLaggingVoters adds a problem to each store that could not take a failed voter's part at once. A follower
-// cannot tell that itself, because a leader tells it of no commit beyond its own log.
+// reportLaggingVoters adds a problem to each store that could not take a failed voter's part at once.
 func reportLaggingVoters(nodes []*tessalyv1.NodeStatus) {
-	newest := findNewestReplicas(nodes)
+	newest := placement.FindNewestReplicas(nodes)
 	for _, reported := range nodes {
 		var lagging []int
 		for _, replica := range reported.GetStore().GetReplicas() {
-			leader := newest[replica.Group]
-			if leader.Leading && slices.Contains(leader.Voters, reported.Name) &&
-				(replica.LastIndex+1 < leader.FirstIndex || replica.LastIndex+multiraft.MaxCaughtUpLag < leader.CommitIndex) {
+			if leader := newest[replica.Group]; leader.Leading && slices.Contains(leader.Voters, reported.Name) && placement.IsCatchingUp(reported.Name, replica, leader) {
 				lagging = append(lagging, int(replica.Group))
 			}
 		}
@@ -183,22 +183,28 @@ func reportLaggingVoters(nodes []*tessalyv1.NodeStatus) {
 	}
 }
 
-// findNewestReplicas returns each group's replica in the highest term, preferably the leader.
-func findNewestReplicas(nodes []*tessalyv1.NodeStatus) map[uint32]*tessalyv1.ReplicaStatus {
-	newest := map[uint32]*tessalyv1.ReplicaStatus{}
+// reportBrokenLinks adds a problem to each store that has no other, but that another voter of its groups lists as unresponsive. A
+// former voter's list does not count, because no store reports to it.
+func reportBrokenLinks(nodes []*tessalyv1.NodeStatus, groups []*tessalyv1.GroupStatus) {
 	for _, reported := range nodes {
-		for _, replica := range reported.GetStore().GetReplicas() {
-			if best := newest[replica.Group]; best == nil || replica.Term > best.Term || replica.Term == best.Term && replica.Leading {
-				newest[replica.Group] = replica
+		var names []string
+		for _, other := range nodes {
+			hasBothVoters := func(group *tessalyv1.GroupStatus) bool {
+				return slices.Contains(group.Voters, reported.Name) && slices.Contains(group.Voters, other.Name)
+			}
+			if slices.Contains(other.GetStore().GetUnresponsiveStores(), reported.Name) && slices.ContainsFunc(groups, hasBothVoters) {
+				names = append(names, other.Name)
 			}
 		}
+		if len(names) > 0 && len(reported.Problems) == 0 {
+			reported.Problems = []string{fmt.Sprintf("its links to stores %v are broken or slow", names)}
+		}
 	}
-	return newest
 }
 
 // summarizeGroups describes each group by its newest replica.
 func (n *node) summarizeGroups(placements []*nodepb.GroupPlacement, nodes []*tessalyv1.NodeStatus) []*tessalyv1.GroupStatus {
-	newest := findNewestReplicas(nodes)
+	newest := placement.FindNewestReplicas(nodes)
 	groups := make([]*tessalyv1.GroupStatus, len(placements))
 	for group, placed := range placements {
 		replica := newest[uint32(group)]

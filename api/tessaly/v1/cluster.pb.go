@@ -841,9 +841,11 @@ type StoreStatus struct {
 	LogBytes    uint64 `protobuf:"varint,1,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	DiskStalled bool   `protobuf:"varint,2,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// In group order.
-	Replicas      []*ReplicaStatus `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas []*ReplicaStatus `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The other voters of the store's groups that it does not hear from, or whose disks or links are too slow for a majority.
+	UnresponsiveStores []string `protobuf:"bytes,4,rep,name=unresponsive_stores,json=unresponsiveStores,proto3" json:"unresponsive_stores,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -897,6 +899,13 @@ func (x *StoreStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *StoreStatus) GetUnresponsiveStores() []string {
+	if x != nil {
+		return x.UnresponsiveStores
+	}
+	return nil
+}
+
 // ReplicaStatus is one store's view of a Raft group. Stores are given by node name.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -915,6 +924,8 @@ type ReplicaStatus struct {
 	Verified bool `protobuf:"varint,11,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The stores whose replies an unverified replica needs.
 	AwaitedStores []string `protobuf:"bytes,12,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
+	// On the leader: the members whose logs have been behind for 4 s.
+	LaggingStores []string `protobuf:"bytes,13,rep,name=lagging_stores,json=laggingStores,proto3" json:"lagging_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1040,13 @@ func (x *ReplicaStatus) GetVerified() bool {
 func (x *ReplicaStatus) GetAwaitedStores() []string {
 	if x != nil {
 		return x.AwaitedStores
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLaggingStores() []string {
+	if x != nil {
+		return x.LaggingStores
 	}
 	return nil
 }
@@ -1771,11 +1789,12 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\raccount_count\x18\x03 \x01(\x04R\faccountCount\x12\x1f\n" +
 	"\vindex_bytes\x18\x04 \x01(\x04R\n" +
 	"indexBytes\x12,\n" +
-	"\x12leased_shard_count\x18\x05 \x01(\rR\x10leasedShardCount\"\x84\x01\n" +
+	"\x12leased_shard_count\x18\x05 \x01(\rR\x10leasedShardCount\"\xb5\x01\n" +
 	"\vStoreStatus\x12\x1b\n" +
 	"\tlog_bytes\x18\x01 \x01(\x04R\blogBytes\x12!\n" +
 	"\fdisk_stalled\x18\x02 \x01(\bR\vdiskStalled\x125\n" +
-	"\breplicas\x18\x03 \x03(\v2\x19.tessaly.v1.ReplicaStatusR\breplicas\"\xea\x02\n" +
+	"\breplicas\x18\x03 \x03(\v2\x19.tessaly.v1.ReplicaStatusR\breplicas\x12/\n" +
+	"\x13unresponsive_stores\x18\x04 \x03(\tR\x12unresponsiveStores\"\x91\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
@@ -1791,7 +1810,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\rapplied_index\x18\n" +
 	" \x01(\x04R\fappliedIndex\x12\x1a\n" +
 	"\bverified\x18\v \x01(\bR\bverified\x12%\n" +
-	"\x0eawaited_stores\x18\f \x03(\tR\rawaitedStores\"[\n" +
+	"\x0eawaited_stores\x18\f \x03(\tR\rawaitedStores\x12%\n" +
+	"\x0elagging_stores\x18\r \x03(\tR\rlaggingStores\"[\n" +
 	"\x10BootstrapRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12&\n" +

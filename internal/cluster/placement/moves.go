@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,14 +44,17 @@ type outage struct {
 	// failureCount counts the failures that followed a stable period.
 	failureCount int
 	isUnstable   bool
+	// stallTime is set while every report has had a stalled disk since.
+	stallTime time.Duration
 }
 
-// outageTracker holds the outage of each store that has failed recently.
+// outageTracker holds the outage of each store, which is zero unless it has failed recently.
 type outageTracker map[uint64]outage
 
-// observe sets storeView.unstableFor and isCrashLooping, so that a store is replaced although it answers probes between its crashes.
+// observe sets storeView.unstableFor, stalledFor and isCrashLooping, so that a failed store is replaced although it answers probes.
 // An outage ends once the store has been reachable for replaceAfter.
 func (o outageTracker) observe(view *clusterView, now, replaceAfter time.Duration) {
+	maps.DeleteFunc(o, func(storeID uint64, _ outage) bool { return view.stores[storeID].node == nil })
 	for storeID, store := range view.stores {
 		current := o[storeID]
 		if store.unreachableFor > 0 {
@@ -57,9 +62,14 @@ func (o outageTracker) observe(view *clusterView, now, replaceAfter time.Duratio
 		} else if store.stable || !store.hasReport {
 			current.isUnstable = false
 		}
-		if current.failureCount == 0 || !current.isUnstable && now-current.lastFailureTime >= replaceAfter {
-			delete(o, storeID)
-			continue
+		if !current.isUnstable && now-current.lastFailureTime >= replaceAfter {
+			current = outage{stallTime: current.stallTime}
+		}
+		if store.diskStalled {
+			current.stallTime = cmp.Or(current.stallTime, now)
+			store.stalledFor = now - current.stallTime
+		} else if store.hasReport {
+			current.stallTime = 0
 		}
 		store.unstableFor = current.lastFailureTime - current.unstableTime
 		store.isCrashLooping = current.failureCount >= minCrashLoopFailureCount && current.lastFailureTime-current.startTime >= replaceAfter
@@ -134,10 +144,11 @@ func (p *movePlanner) blocksOtherMove(group uint32, storeID uint64) bool {
 		(len(voters) < len(placed) || slices.ContainsFunc(joining, p.canReceive))
 }
 
-// mustLeave reports whether the store is draining, or has been unreachable for replaceAfter.
+// mustLeave reports whether the store is draining, or has been unreachable or had a stalled disk for replaceAfter.
 func (p *movePlanner) mustLeave(storeID uint64) bool {
 	store := p.view.stores[storeID]
-	return store.node.GetDraining() || p.replaceAfter > 0 && store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
+	isDown := store.unreachableFor > 0 && max(store.unreachableFor, store.unstableFor) >= p.replaceAfter
+	return store.node.GetDraining() || p.replaceAfter > 0 && (isDown || store.stalledFor >= p.replaceAfter)
 }
 
 func (p *movePlanner) isMoving(group uint32) bool {

@@ -146,6 +146,22 @@ func TestStoreThatAnswersBetweenCrashesIsReplaced(t *testing.T) {
 	require.Empty(t, planAt(testReplaceAfter+2*time.Minute, down))
 }
 
+func TestStoreWithAStalledDiskIsReplaced(t *testing.T) {
+	current, outages := buildTopology(t, 2, 2, 1, 1), outageTracker{}
+	planAt := func(now time.Duration, isStalled bool) []move {
+		view := buildSettledView(current, nil)
+		store := view.stores[101]
+		store.diskStalled = isStalled
+		view.stores[101] = store
+		outages.observe(view, now, testReplaceAfter)
+		return planMoves(view, testReplaceAfter)
+	}
+	require.Empty(t, planAt(time.Second, true))
+	require.Empty(t, planAt(2*time.Second, false))
+	require.Empty(t, planAt(2*testReplaceAfter, true))
+	require.NotEmpty(t, planAt(3*testReplaceAfter, true))
+}
+
 func TestStoreThatIsStableBetweenCrashesIsReplaced(t *testing.T) {
 	const crashingID = 101
 	down, stable := storeView{unreachableFor: time.Second}, storeView{hasReport: true, stable: true, hasTopology: true}

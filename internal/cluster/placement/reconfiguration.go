@@ -2,17 +2,15 @@ package placement
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
 const (
-	// demotableVoterCount voters need four for a majority. Without an unreachable one they need three, and any two zones
+	// demotableVoterCount voters need four for a majority. Without a failed one they need three, and any two zones
 	// still have those. Four voters would need three as well, which two zones may lack.
 	demotableVoterCount = 6
-	// demotionTimeout exceeds the restart of a process.
-	demotionTimeout = 4 * time.Second
+	demotionTimeout     = multiraft.FailureTimeout
 )
 
 // reconfiguration is the next step of one group toward its placement.
@@ -57,21 +55,43 @@ func planVoters(status multiraft.Status, view *clusterView) []uint64 {
 		followers[follower.StoreID] = follower
 	}
 	isActive := func(storeID uint64) bool { return storeID == status.LeaderID || followers[storeID].Active }
-	ready := slices.DeleteFunc(moveToFront(placed, isActive), func(storeID uint64) bool {
-		return !status.Configuration.HasVoter(storeID) && !followers[storeID].CaughtUp
+	sortByProgress := func(storeIDs []uint64) []uint64 {
+		return moveToFront(moveToFront(storeIDs, isActive), func(storeID uint64) bool { return isActive(storeID) && !followers[storeID].HasFailed() })
+	}
+	caughtUp := slices.DeleteFunc(sortByProgress(placed), func(storeID uint64) bool {
+		follower := followers[storeID]
+		return !status.Configuration.HasVoter(storeID) && (!follower.CaughtUp || follower.IsSlow() && view.stores[storeID].diskStalled)
 	})
-	voters := zones.selectVoters(moveToFront(status.Configuration.Voters, isActive), MaxVotersPerZone)
+	ready := slices.DeleteFunc(slices.Clone(caughtUp), func(storeID uint64) bool {
+		return !status.Configuration.HasVoter(storeID) && followers[storeID].IsSlow()
+	})
+	voters, votersPerZone := zones.selectVoters(sortByProgress(status.Configuration.Voters), MaxVotersPerZone), GetVotersPerZone(view.topology)
 	if moved := zones.selectVoters(ready, MaxVotersPerZone); zones.hasAllZones(moved) && len(moved) >= min(len(voters), len(placed)) {
 		voters = moved
-	} else if filled := zones.selectVoters(slices.Concat(voters, ready), GetVotersPerZone(view.topology)); len(filled) > len(voters) {
+	} else if filled := zones.selectVoters(slices.Concat(voters, ready), votersPerZone); len(filled) > len(voters) {
 		voters = filled
 	}
-	for _, storeID := range voters {
-		// SinceResponse restarts with each leader, and unreachableFor misses a store that runs without taking part.
-		silence := max(followers[storeID].SinceResponse, view.stores[storeID].unreachableFor)
-		if len(voters) == demotableVoterCount && zones.hasAllZones(voters) && !isActive(storeID) && silence >= demotionTimeout {
-			return subtractIDs(voters, []uint64{storeID})
-		}
+	// A store with slow links is better than a vacancy, as long as the majority does not grow.
+	if filled := zones.selectVoters(slices.Concat(voters, caughtUp), votersPerZone); len(filled) > len(voters) && len(filled)/2 == len(voters)/2 {
+		voters = filled
+	}
+	if len(voters) == demotableVoterCount && zones.hasAllZones(voters) {
+		return subtractIDs(voters, selectFailedVoter(voters, status.LeaderID, followers, view))
 	}
 	return voters
+}
+
+// selectFailedVoter returns at most one store. It prefers a silent one, because a slow one may still vote and verify a disk.
+func selectFailedVoter(voters []uint64, leaderID uint64, followers map[uint64]multiraft.FollowerStatus, view *clusterView) (failedIDs []uint64) {
+	for _, storeID := range subtractIDs(voters, []uint64{leaderID}) {
+		follower := followers[storeID]
+		// SinceResponse restarts with each leader, and unreachableFor misses a store that runs without taking part.
+		if !follower.Active && max(follower.SinceResponse, view.stores[storeID].unreachableFor) >= demotionTimeout {
+			return []uint64{storeID}
+		}
+		if follower.HasFailed() && (failedIDs == nil || view.stores[storeID].diskStalled) {
+			failedIDs = []uint64{storeID}
+		}
+	}
+	return failedIDs
 }

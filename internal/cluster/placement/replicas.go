@@ -2,9 +2,10 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
@@ -25,7 +26,7 @@ func excludeIneligibleLeaders(view *clusterView, followers []multiraft.FollowerS
 func countLearnerGroups(led []multiraft.Status, view *clusterView) (groupCount int) {
 	isCopying := func(follower multiraft.FollowerStatus) bool {
 		store := view.stores[follower.StoreID]
-		return follower.IsLearner && follower.Active && !store.lowOnSpace && !store.diskStalled
+		return follower.IsLearner && follower.Active && !follower.IsSlow() && !store.lowOnSpace && !store.diskStalled
 	}
 	for _, status := range led {
 		if slices.ContainsFunc(status.Followers, isCopying) {
@@ -36,9 +37,13 @@ func countLearnerGroups(led []multiraft.Status, view *clusterView) (groupCount i
 }
 
 func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) error {
-	led := m.listLedReplicas()
+	return applyReconfigurations(m.listLedReplicas(), view, func(group uint32, step *reconfiguration) error { return m.reconfigureGroup(ctx, group, step) })
+}
+
+// applyReconfigurations changes all groups at once, so that the demotion of a failed voter takes two commits for any number of shards.
+func applyReconfigurations(led []multiraft.Status, view *clusterView, applyStep func(group uint32, step *reconfiguration) error) error {
 	learnerGroupCount := countLearnerGroups(led, view)
-	var errs []error
+	var changes errgroup.Group
 	for _, status := range led {
 		excludeIneligibleLeaders(view, status.Followers)
 		step := planReconfiguration(status, view)
@@ -51,11 +56,14 @@ func (m *Manager) reconfigureGroups(ctx context.Context, view *clusterView) erro
 			}
 			learnerGroupCount++
 		}
-		if err := m.reconfigureGroup(ctx, status.Group, step); err != nil {
-			errs = append(errs, fmt.Errorf("group=%d: %w", status.Group, err))
-		}
+		changes.Go(func() error {
+			if err := applyStep(status.Group, step); err != nil {
+				return fmt.Errorf("group=%d: %w", status.Group, err)
+			}
+			return nil
+		})
 	}
-	return errors.Join(errs...)
+	return changes.Wait()
 }
 
 func (m *Manager) reconfigureGroup(ctx context.Context, group uint32, step *reconfiguration) error {

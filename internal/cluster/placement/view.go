@@ -43,9 +43,9 @@ type storeView struct {
 	lowOnSpace     bool
 	outOfSpace     bool
 	diskStalled    bool
-	// unstableFor is how long the store has failed without becoming stable. It and isCrashLooping are set only to plan moves.
-	unstableFor    time.Duration
-	isCrashLooping bool
+	// unstableFor is how long the store has failed without becoming stable. It, stalledFor and isCrashLooping are set only to plan moves.
+	unstableFor, stalledFor time.Duration
+	isCrashLooping          bool
 	// leaderCount excludes the metadata group.
 	leaderCount int
 	// hasTopology means that the store has reported with the view's topology version, to which unsettledGroups refers.

@@ -58,12 +58,17 @@ type modelCluster struct {
 	downFor       map[uint64]time.Duration
 	// isCopying holds the stores that do not catch up as learners.
 	isCopying map[uint64]bool
+	// slowFor and logLag hold the fields of multiraft.FollowerStatus.
+	slowFor, logLag map[uint64]time.Duration
 }
 
 func newModelCluster(t require.TestingT, votersPerZone uint32, storesPerZone ...int) *modelCluster {
 	current, err := PlanCluster("test", buildUpgradedNodes(storesPerZone...), 3, votersPerZone)
 	require.NoError(t, err)
-	return &modelCluster{t, current, multiraft.Configuration{Voters: current.Shards[0].BootstrapStoreIds}, map[uint64]time.Duration{}, map[uint64]bool{}}
+	return &modelCluster{
+		t: t, current: current, configuration: multiraft.Configuration{Voters: current.Shards[0].BootstrapStoreIds},
+		downFor: map[uint64]time.Duration{}, isCopying: map[uint64]bool{}, slowFor: map[uint64]time.Duration{}, logLag: map[uint64]time.Duration{},
+	}
 }
 
 func (m *modelCluster) applyChange(change *nodepb.TopologyChange) error {
@@ -92,7 +97,10 @@ func (m *modelCluster) converge() []int {
 		status := multiraft.Status{Group: 1, Configuration: m.configuration}
 		for _, storeID := range slices.Concat(m.configuration.Voters, m.configuration.Learners) {
 			isActive := m.downFor[storeID] == 0
-			status.Followers = append(status.Followers, multiraft.FollowerStatus{StoreID: storeID, Active: isActive, CaughtUp: isActive && !m.isCopying[storeID]})
+			status.Followers = append(status.Followers, multiraft.FollowerStatus{
+				StoreID: storeID, Active: isActive, CaughtUp: isActive && !m.isCopying[storeID] && m.logLag[storeID] == 0,
+				SlowFor: m.slowFor[storeID], LogLag: m.logLag[storeID],
+			})
 		}
 		step, moves := planReconfiguration(status, view), planMoves(view, testReplaceAfter)
 		if step == nil && len(moves) == 0 {
@@ -114,13 +122,17 @@ func TestEveryStepKeepsTheZoneRule(t *testing.T) {
 		m := newModelCluster(t, 0, rapid.SliceOfN(rapid.IntRange(1, 4), 3, 5).Draw(t, "stores_per_zone")...)
 		for range 20 {
 			node, isSet := rapid.SampledFrom(m.current.Nodes).Draw(t, "node"), rapid.Bool().Draw(t, "is_set")
-			switch rapid.IntRange(0, 3).Draw(t, "action") {
+			switch rapid.IntRange(0, 5).Draw(t, "action") {
 			case 0:
 				_ = m.setVotersPerZone(rapid.Uint32Range(1, MaxVotersPerZone).Draw(t, "voters_per_zone")) // It may be refused.
 			case 1:
 				_ = m.setDraining(node.Name, isSet) // It may be refused.
 			case 2:
 				m.downFor[node.StoreId] = rapid.SampledFrom([]time.Duration{demotionTimeout, testReplaceAfter}).Draw(t, "down_for")
+			case 3:
+				m.slowFor[node.StoreId] = rapid.SampledFrom([]time.Duration{0, demotionTimeout / 2, demotionTimeout}).Draw(t, "slow_for")
+			case 4:
+				m.logLag[node.StoreId] = rapid.SampledFrom([]time.Duration{0, demotionTimeout / 2, demotionTimeout}).Draw(t, "log_lag")
 			default:
 				m.isCopying[node.StoreId] = isSet
 			}
@@ -128,6 +140,8 @@ func TestEveryStepKeepsTheZoneRule(t *testing.T) {
 		}
 		clear(m.downFor)
 		clear(m.isCopying)
+		clear(m.slowFor)
+		clear(m.logLag)
 		m.converge()
 		require.Subset(t, listUsableStores(m.current.Nodes), m.configuration.Voters, "every accepted drain finishes")
 		require.Len(t, m.configuration.Voters, CountPossibleVoters(m.current.Nodes, GetVotersPerZone(m.current)))
@@ -156,6 +170,38 @@ func TestSixVotersBecomeFiveAndNeverFour(t *testing.T) {
 		clear(m.downFor)
 		require.Equal(t, full, m.converge())
 	}
+}
+
+func TestVoterWithoutProgressIsDemotedUntilItHasRecovered(t *testing.T) {
+	m := newModelCluster(t, 2, 2, 2, 2)
+	for _, durations := range []map[uint64]time.Duration{m.slowFor, m.logLag} {
+		durations[301] = demotionTimeout - 1
+		require.Equal(t, []int{2, 2, 2}, m.converge())
+		for _, durations[301] = range []time.Duration{demotionTimeout, demotionTimeout / 2} {
+			m.converge()
+			require.Equal(t, []uint64{301}, m.configuration.Learners)
+		}
+		clear(durations)
+		require.Equal(t, []int{2, 2, 2}, m.converge())
+	}
+}
+
+func TestSilentVoterIsDemotedBeforeASlowOne(t *testing.T) {
+	for _, storeIDs := range [][]uint64{{101, 301}, {301, 101}} {
+		m := newModelCluster(t, 2, 2, 2, 2)
+		m.downFor[storeIDs[0]], m.slowFor[storeIDs[1]] = demotionTimeout, demotionTimeout
+		m.converge()
+		require.Equal(t, storeIDs[:1], m.configuration.Learners)
+	}
+}
+
+func TestSlowLearnerOnlyFillsAVacancy(t *testing.T) {
+	m := newModelCluster(t, 1, 2, 1, 1)
+	m.slowFor[102], m.slowFor[301] = demotionTimeout, demotionTimeout
+	m.configuration = multiraft.Configuration{Voters: []uint64{101, 201}, Learners: []uint64{301}}
+	require.NoError(t, m.setDraining("a1", true))
+	m.converge()
+	require.ElementsMatch(t, []uint64{101, 201, 301}, m.configuration.Voters)
 }
 
 func TestDrainWithoutASpareLeavesOneVoterShort(t *testing.T) {

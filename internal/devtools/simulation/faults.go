@@ -40,6 +40,7 @@ var faults = []fault{
 	{"partition", scopeMajority, (*run).isolateServer},
 	{"store-partition", scopeMajority, (*run).isolateFromStores},
 	{"one-way", scopeMajority, (*run).cutOneDirection},
+	{"outdated-gateways", scopeSafety, (*run).cutLinksToGateways},
 	{"partial-partition", scopeSafety, (*run).cutRandomLinks},
 	{"delay", scopeMajority, (*run).delayLinks},
 	{"stall", scopeMajority, (*run).stallConnections},
@@ -214,6 +215,17 @@ func (r *run) cutOneDirection(target *server) func() {
 	}
 	r.logger.Info("cutting links", "sources", sources, "destinations", destinations)
 	return cutLinks(listLinks(sources, destinations))
+}
+
+// cutLinksToGateways lets one gateway after another miss changes, while its writes still reach the leaders.
+func (r *run) cutLinksToGateways(*server) func() {
+	for range 3 {
+		heal := cutLinks(listLinks(filter(r.servers, (*server).isStore), []*server{pick(filter(r.servers, (*server).isGateway))}))
+		time.Sleep(drawDuration(400*time.Millisecond, 700*time.Millisecond))
+		heal()
+		time.Sleep(drawDuration(200*time.Millisecond, 500*time.Millisecond))
+	}
+	return doNothing
 }
 
 // cutRandomLinks cuts some of the target's links, and a few others, each in one direction or both.

@@ -161,6 +161,10 @@ var mutants = []mutant{
 		replace("cluster/placement/reconfiguration.go", "len(voters) == demotableVoterCount", "false"),
 	},
 	{
+		"voters, a stalled one stays", "stalled-voters", checker.Availability,
+		replace("cluster/placement/reconfiguration.go", "if follower.HasFailed() &&", "if false &&"),
+	},
+	{
 		"voters, six become four", "alternating-zones", checker.Availability,
 		replace("cluster/placement/reconfiguration.go", "len(voters) == demotableVoterCount", "len(voters) > 4"),
 	},
@@ -201,7 +205,7 @@ var mutants = []mutant{
 		replace("gateway/write/authorization.go", " || leader.CreateTime.After(a.monotonicStartTime)", ""),
 	},
 	{
-		"a provisional authorization uses any proof", "one-way,stall,partial-partition", checker.AdminRevocation,
+		"a provisional authorization uses any proof", "outdated-gateways", checker.AdminRevocation,
 		replace("gateway/write/provisional.go", "TryAuthenticateSince(sample.instant)", "TryAuthenticateSince(freshness.Instant{})"),
 	},
 	{

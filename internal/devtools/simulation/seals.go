@@ -79,7 +79,13 @@ func (r *run) rebootDuringOutage() bool {
 
 // rebootWithoutZone ends early with isUnsealed if mayHoldLimit is set, and a store logs that a witness limit has prevented its seal.
 func (r *run) rebootWithoutZone(absent string, mayHoldLimit bool) (hasServed, isUnsealed bool) {
-	defer r.startOutage(r.selectStores(absent))()
+	if stores := r.selectStores(absent); hasChance(25) {
+		defer r.startServers(stores...)
+		defer r.stallDisks(stores)()
+		time.Sleep(outageTime)
+	} else {
+		defer r.startOutage(stores)()
+	}
 	for range 1 + rand.IntN(3) {
 		rebooted := r.selectStores(pick(listOtherZones(absent)))[0]
 		rebooted.hasLoggedNoSeal = false

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessaly/registry/internal/devtools/simulation/sandbox"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
 
@@ -30,6 +31,8 @@ type voterSequence struct {
 var compoundSequences = []voterSequence{
 	{"two-machines", (*run).failTwoMachines},
 	{"zone-and-machine", (*run).failZoneAndMachines},
+	{"stalled-voters", (*run).stallVoters},
+	{"slow-zone", (*run).delayZone},
 	{"alternating-zones", (*run).failZonesInTurn},
 	{"dead-machine", (*run).cutPowerWithDeadMachine},
 	{"zone-and-disk", (*run).cutZonePowerBesideLostDisk},
@@ -172,6 +175,48 @@ func (r *run) failZoneAndMachines() bool {
 		}
 	}
 	return true
+}
+
+// stallDisks lets no fsync of the stores finish. The result turns them off, with working disks.
+func (r *run) stallDisks(stores []*server) (end func()) {
+	r.logger.Info("stalling disks", "nodes", stores)
+	for _, stalled := range stores {
+		stalled.Disk.SyncLatency = time.Hour
+	}
+	return func() {
+		for _, stalled := range stores {
+			stalled.CutPower()
+			stalled.Disk.SyncLatency = sandbox.DefaultSyncLatency
+		}
+	}
+}
+
+// stallVoters stalls the disks of a zone and later kills a further machine, or stalls that machine's disk and later kills the zone.
+func (r *run) stallVoters() bool {
+	machine := r.listVoters()[:1]
+	stalled, killed := r.selectZone(pick(listOtherZones(machine[0].Zone))), machine
+	if hasChance(50) {
+		stalled, killed = killed, stalled
+	}
+	defer r.stallDisks(stalled)()
+	return r.killAfterDemotion(stalled, killed)
+}
+
+// delayZone makes the links of a zone's machines slower than an election, and later kills a further machine.
+func (r *run) delayZone() bool {
+	killed := r.listVoters()[:1]
+	delayed := r.selectZone(pick(listOtherZones(killed[0].Zone)))
+	defer addLatency(listLinksBetween(delayed, r.selectOthers(delayed)), drawDuration(150*time.Millisecond, 600*time.Millisecond))()
+	return r.killAfterDemotion(delayed, killed)
+}
+
+// killAfterDemotion reports whether the other gateways serve. The impaired servers still answer heartbeats.
+func (r *run) killAfterDemotion(impaired, killed []*server) bool {
+	time.Sleep(demotionBound)
+	r.takeDown(killed, (*server).Kill)
+	return r.recordWait(history.AwaitAvailability, serviceBound, func(ctx context.Context) error {
+		return r.workload.WaitUntilAnswering(ctx, listNames(slices.Concat(impaired, killed)))
+	})
 }
 
 // failZonesInTurn fails a second zone just before the first one returns, which has lost a voter meanwhile.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -67,6 +68,8 @@ type testStore struct {
 	// isStarved stops the store's election timeouts. tickCount counts all ticks.
 	isStarved atomic.Bool
 	tickCount atomic.Int64
+	// receivedEntryCount counts the entries that other stores have sent to this one.
+	receivedEntryCount atomic.Int64
 
 	host        *Host
 	server      *grpc.Server
@@ -291,6 +294,10 @@ type testStream struct {
 func (s testStream) SendMsg(message any) error {
 	if err := s.connection.checkConnected(); err != nil {
 		return err
+	}
+	batch, _ := message.(*nodepb.RaftBatch)
+	for _, sent := range batch.GetMessages() {
+		s.connection.to.receivedEntryCount.Add(int64(len(sent.Entries)))
 	}
 	return s.ClientStream.SendMsg(message)
 }

@@ -97,7 +97,8 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 	responses := h.depositSeals(groupsByPeer, nonce, h.options.PeerTimeout)
 	hasFailed := func(storeID uint64) bool {
 		stopTime := h.getPeer(storeID).stopTime.Load()
-		return responses[storeID] == nil && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
+		// A stalled disk takes a seal, but would delay the report that a reboot needs.
+		return (responses[storeID] == nil || h.hasStalledDisk(storeID)) && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
 	}
 	witnessIDs := map[*Replica]uint64{}
 	for _, r := range replicas {
@@ -105,8 +106,9 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 			excludesWitness := func(holderID uint64) bool {
 				return holderID != storeID && !allowsWitness(h.incarnations.getSentLimit(holderID), storeID)
 			}
+			hasOtherFailed := slices.ContainsFunc(peersByGroup[r.group], func(otherID uint64) bool { return otherID != storeID && hasFailed(otherID) })
 			switch {
-			case !slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) || !slices.ContainsFunc(peersByGroup[r.group], hasFailed):
+			case !slices.Contains(responses[storeID].GetAcceptedGroups(), r.group) || !hasOtherFailed:
 			case slices.ContainsFunc(peersByGroup[r.group], excludesWitness):
 				r.logger.Warn("leaving no seal, because a failed voter may hold a witness limit", "witness", formatStoreID(storeID))
 			default:

@@ -159,6 +159,9 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 		return err
 	}
 	// A limit that is logged for a failed receiver would prevent seals for its whole outage, so a call without one comes first.
+	if limit.Active && h.hasStalledDisk(storeID) {
+		return status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", storeID)
+	}
 	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active)); err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type elector struct {
 	tickCount int64
 	// responseTicks holds each follower's latest response in this term.
 	responseTicks map[uint64]int64
+	// lagMeters holds a meter for each follower of this term.
+	lagMeters map[uint64]*lagMeter
 	// changeTick is the latest change of leader or configuration.
 	changeTick      int64
 	leaderlessTicks int64
@@ -65,6 +67,7 @@ type elector struct {
 
 func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
+	clear(e.lagMeters)
 	e.followedCommitIndex.Store(0)
 	e.changeTick, e.ineligibleTicks, e.handoverTick = e.tickCount, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
@@ -76,6 +79,7 @@ func (e *elector) observeLeadership(leadership Leadership) {
 
 func (e *elector) observeConfiguration(configuration Configuration) {
 	maps.DeleteFunc(e.responseTicks, func(storeID uint64, _ int64) bool { return !configuration.HasMember(storeID) })
+	maps.DeleteFunc(e.lagMeters, func(storeID uint64, _ *lagMeter) bool { return !configuration.HasMember(storeID) })
 	e.changeTick = e.tickCount
 }
 

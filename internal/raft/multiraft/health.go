@@ -131,11 +131,20 @@ func (h *Host) leadsAnyGroup() bool {
 
 // listPeerVoters returns the other stores that vote in one of this store's groups.
 func (h *Host) listPeerVoters() []uint64 {
+	return h.listPeers(func(view *termView) []uint64 { return view.voters })
+}
+
+// listPeers returns the other stores that selectMembers returns for one of this store's groups.
+func (h *Host) listPeers(selectMembers func(*termView) []uint64) []uint64 {
 	var storeIDs []uint64
 	for _, r := range h.getReplicaMap() {
-		// Most groups have the same voters as the previous one.
-		if view := r.view.Load(); view != nil && !slices.Equal(view.voters, storeIDs[max(len(storeIDs)-len(view.voters), 0):]) {
-			storeIDs = append(storeIDs, view.voters...)
+		view := r.view.Load()
+		if view == nil {
+			continue
+		}
+		// Most groups have the same members as the previous one.
+		if members := selectMembers(view); !slices.Equal(members, storeIDs[max(len(storeIDs)-len(members), 0):]) {
+			storeIDs = append(storeIDs, members...)
 		}
 	}
 	slices.Sort(storeIDs)
@@ -157,9 +166,12 @@ func (h *Host) evaluatePeers(storeIDs []uint64, now time.Duration) {
 }
 
 func (h *Host) broadcastHealth() {
-	health, storeIDs, now := h.health.Load(), h.listPeerVoters(), time.Since(clockOrigin)
-	h.evaluatePeers(storeIDs, now)
-	for _, storeID := range storeIDs {
+	health, voterIDs, now := h.health.Load(), h.listPeerVoters(), time.Since(clockOrigin)
+	// A learner's echo gives the round trip that decides about its promotion.
+	memberIDs := sortUnique(slices.Concat(voterIDs, h.listPeers(func(view *termView) []uint64 { return view.configuration.Learners })))
+	h.evaluatePeers(voterIDs, now)
+	h.measureSlowPeers(voterIDs, memberIDs)
+	for _, storeID := range memberIDs {
 		record := &h.getPeer(storeID).probation
 		report := &nodepb.StoreHealth{
 			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging, SendTime: int64(now),

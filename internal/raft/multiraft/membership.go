@@ -106,6 +106,13 @@ func (r *Replica) checkVotersReady(voters []uint64) error {
 	if !hasMajority(voters, func(storeID uint64) bool { return r.isSelf(storeID) || findFollower(followers, storeID).Active }) {
 		return fmt.Errorf("%w: no majority of voters=%016x is active", ErrNotReady, voters)
 	}
+	isPrompt := func(storeID uint64) bool {
+		follower := findFollower(followers, storeID)
+		return r.isSelf(storeID) || follower.Active && !follower.IsSlow() && !follower.HasFailed()
+	}
+	if r.configuration.HasQuorum(isPrompt) && !hasMajority(voters, isPrompt) {
+		return fmt.Errorf("%w: every majority of voters=%016x needs a store that is slow or behind", ErrNotReady, voters)
+	}
 	return nil
 }
 

@@ -32,6 +32,8 @@ type peer struct {
 	health      atomic.Pointer[storeHealth]
 	// probation belongs to the ticker's goroutine.
 	probation probation.Record
+	// slowTime is FollowerStatus.SlowFor. Only the ticker's goroutine changes it.
+	slowTime atomic.Int64
 	// incomingStreamCount counts the open SendMessages calls from the peer.
 	incomingStreamCount atomic.Int32
 	// wasConnected is set if there was such a call at the last tick, or since.

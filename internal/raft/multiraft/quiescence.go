@@ -63,7 +63,10 @@ func (e *elector) tickAsLeader() {
 	r := e.replica
 	isQuiescent := !r.isTransferring()
 	r.node.WithProgress(func(storeID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !r.isSelf(storeID) && !e.observeFollowerReport(storeID, &progress) {
+		if r.isSelf(storeID) {
+			return
+		}
+		if e.observeMatch(storeID, progress.Match); !e.observeFollowerReport(storeID, &progress) {
 			isQuiescent = false
 		}
 	})
@@ -78,7 +81,7 @@ func (e *elector) tickAsLeader() {
 func (e *elector) observeFollowerReport(storeID uint64, progress *tracker.Progress) bool {
 	r := e.replica
 	report := r.host.getPeer(storeID).health.Load()
-	if report == nil || progress.IsLearner { // A learner receives no reports.
+	if report == nil || progress.IsLearner { // No report to a learner lists the group.
 		return false
 	}
 	listed, ageTicks := report.groups[r.group], int64(time.Since(report.receiveTime)/r.host.tickInterval)

@@ -103,7 +103,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		logger:              h.logger.With("group", log.ID()),
 		configurationSignal: make(chan struct{}),
 		heldSeals:           map[uint64]*heldSeal{},
-		elector:             elector{responseTicks: map[uint64]int64{}},
+		elector:             elector{responseTicks: map[uint64]int64{}, lagMeters: map[uint64]*lagMeter{}},
 		pins:                logPins{byFollower: map[uint64]*followerPin{}, readerDeadlines: map[uint64]time.Time{}},
 	}
 	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r

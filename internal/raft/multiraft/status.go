@@ -67,6 +67,11 @@ type FollowerStatus struct {
 	// SinceResponse is the time since the last response. Without one in this term, it is the time
 	// since the last change of leader or configuration.
 	SinceResponse time.Duration
+	// SlowFor is how long the store has recently had a stalled disk, or a round trip above the election timeout, and has been much
+	// slower than a majority. It does not restart with a leader.
+	SlowFor time.Duration
+	// LogLag is how long the follower takes to acknowledge a committed entry, or has taken so far in this term.
+	LogLag time.Duration
 }
 
 // HostStatus describes the shared log.
@@ -136,18 +141,22 @@ func (r *Replica) listFollowers() []FollowerStatus {
 		}
 		silentTicks := r.elector.tickCount - responseTick
 		isActive, health := hasResponded && silentTicks <= activeTicks, r.host.getHealth(storeID)
+		logLag := r.elector.getLogLag(storeID, progress.Match)
+		isClose := progress.Match+MaxCaughtUpLag >= r.hardState.Commit && logLag <= maxPromptDelay
 		followers = append(followers, FollowerStatus{
 			StoreID:           storeID,
 			IsLearner:         progress.IsLearner,
 			MatchIndex:        progress.Match,
 			Active:            isActive,
-			CaughtUp:          isActive && progress.State == tracker.StateReplicate && progress.Match+MaxCaughtUpLag >= r.hardState.Commit,
+			CaughtUp:          isActive && progress.State == tracker.StateReplicate && isClose,
 			CanLead:           health == nil || health.canLead && !health.isSlowerThan(r.host.health.Load()),
 			ReceivingSnapshot: progress.State == tracker.StateSnapshot,
 			PinsLog:           r.pins.byFollower[storeID] != nil,
 			IsLagging:         health != nil && health.isLagging,
 			IsSilent:          silentTicks > electionTicks/2 || r.host.getPeer(storeID).incomingStreamCount.Load() == 0,
 			SinceResponse:     time.Duration(silentTicks) * r.host.tickInterval,
+			SlowFor:           r.host.getPeer(storeID).getSlowTime(),
+			LogLag:            logLag,
 		})
 	})
 	return followers

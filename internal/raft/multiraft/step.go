@@ -204,6 +204,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		r.sendAcknowledgement(message)
 	case message.GetType() == raftpb.MsgApp:
+		if r.isProbingStalledDisk(message.GetTo()) {
+			message.Entries = nil
+		}
 		// No write waits for an append that only carries a new commit index.
 		r.host.getPeer(message.GetTo()).appendLink.enqueue(outgoing{
 			log: r.log, message: message, previousProposal: r.comparer.findPreviousProposal(message), isDeferrable: len(message.GetEntries()) == 0,

@@ -44,7 +44,7 @@ func Run(seed uint64, main func() (exitCode int)) {
 // collectGarbageNearLimit lets the rare long run finish. A collection reuses addresses, which can make the rest of a replay inexact.
 func collectGarbageNearLimit() {
 	for range time.Tick(time.Second) {
-		if heapBytes, limitBytes := measureHeap(); heapBytes > limitBytes/10*9 {
+		if heapBytes, limitBytes := measureHeap(); heapBytes > limitBytes/4*3 {
 			runtime.GC()
 		}
 	}
