@@ -495,7 +495,13 @@ type ApplyRestoreStepsRequest struct {
 	// At most 1,000 steps and 4 MiB. The steps of a job are strictly ordered: by account name; within an
 	// account remove_token, then restore_account, then restore_token; and tokens by UID and ID, as their
 	// keys are. A batch may end after any step. registry.CompareRestoreSteps is this order.
-	Steps         []*RestoreStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*RestoreStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// While the shard's stores are below store.minimum_free_space, the batch is rejected with LIMIT_EXCEEDED. The sender then
+	// makes an early pass. It is ignored until every store understands early_pass.
+	StopsAtReserve bool `protobuf:"varint,20,opt,name=stops_at_reserve,json=stopsAtReserve,proto3" json:"stops_at_reserve,omitempty"`
+	// If set, the steps are applied ahead of the job's cursor, which stays. The sender sends a prefix of each account's steps,
+	// of which the leader applies those before the first that needs space. The sender sends all of them again later.
+	EarlyPass     *EarlyPass `protobuf:"bytes,21,opt,name=early_pass,json=earlyPass,proto3" json:"early_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +557,126 @@ func (x *ApplyRestoreStepsRequest) GetSteps() []*RestoreStep {
 	return nil
 }
 
+func (x *ApplyRestoreStepsRequest) GetStopsAtReserve() bool {
+	if x != nil {
+		return x.StopsAtReserve
+	}
+	return false
+}
+
+func (x *ApplyRestoreStepsRequest) GetEarlyPass() *EarlyPass {
+	if x != nil {
+		return x.EarlyPass
+	}
+	return nil
+}
+
+type EarlyPass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000 documents. After the steps, the leader deletes those whose UID is not live.
+	ObsoleteDocuments []*ObsoleteDocument `protobuf:"bytes,1,rep,name=obsolete_documents,json=obsoleteDocuments,proto3" json:"obsolete_documents,omitempty"`
+	IsLastBatch       bool                `protobuf:"varint,2,opt,name=is_last_batch,json=isLastBatch,proto3" json:"is_last_batch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *EarlyPass) Reset() {
+	*x = EarlyPass{}
+	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyPass) ProtoMessage() {}
+
+func (x *EarlyPass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyPass.ProtoReflect.Descriptor instead.
+func (*EarlyPass) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EarlyPass) GetObsoleteDocuments() []*ObsoleteDocument {
+	if x != nil {
+		return x.ObsoleteDocuments
+	}
+	return nil
+}
+
+func (x *EarlyPass) GetIsLastBatch() bool {
+	if x != nil {
+		return x.IsLastBatch
+	}
+	return false
+}
+
+// ObsoleteDocument names the document of a UID that did not exist at the target time.
+type ObsoleteDocument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Uid           uint64                 `protobuf:"fixed64,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObsoleteDocument) Reset() {
+	*x = ObsoleteDocument{}
+	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObsoleteDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObsoleteDocument) ProtoMessage() {}
+
+func (x *ObsoleteDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObsoleteDocument.ProtoReflect.Descriptor instead.
+func (*ObsoleteDocument) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ObsoleteDocument) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ObsoleteDocument) GetUid() uint64 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
 // RestoreStep is one difference between the state at the target time and the state at or after the
 // fence. A step that turns out to change nothing is harmless, but a document is written without being
 // compared. The sender need not consider revocations, expiry or writes after the fence.
@@ -573,7 +699,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +711,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[8]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +724,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreStep) GetAccount() string {
@@ -690,7 +816,7 @@ type TokenRemoval struct {
 
 func (x *TokenRemoval) Reset() {
 	*x = TokenRemoval{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +828,7 @@ func (x *TokenRemoval) String() string {
 func (*TokenRemoval) ProtoMessage() {}
 
 func (x *TokenRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[9]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +841,7 @@ func (x *TokenRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRemoval.ProtoReflect.Descriptor instead.
 func (*TokenRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenRemoval) GetAccountUid() uint64 {
@@ -745,7 +871,7 @@ type AccountRestoration struct {
 
 func (x *AccountRestoration) Reset() {
 	*x = AccountRestoration{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +883,7 @@ func (x *AccountRestoration) String() string {
 func (*AccountRestoration) ProtoMessage() {}
 
 func (x *AccountRestoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[10]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +896,7 @@ func (x *AccountRestoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRestoration.ProtoReflect.Descriptor instead.
 func (*AccountRestoration) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountRestoration) GetRow() *logentry.AccountRow {
@@ -806,7 +932,7 @@ type TokenRestoration struct {
 
 func (x *TokenRestoration) Reset() {
 	*x = TokenRestoration{}
-	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +944,7 @@ func (x *TokenRestoration) String() string {
 func (*TokenRestoration) ProtoMessage() {}
 
 func (x *TokenRestoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_restore_proto_msgTypes[11]
+	mi := &file_internal_nodepb_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +957,7 @@ func (x *TokenRestoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRestoration.ProtoReflect.Descriptor instead.
 func (*TokenRestoration) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TokenRestoration) GetTokenId() []byte {
@@ -913,11 +1039,20 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.tessaly.logentry.v1.RowR\vrevocations\x12.\n" +
-	"\x13latest_commit_times\x18\x04 \x03(\x03R\x11latestCommitTimes\"{\n" +
+	"\x13latest_commit_times\x18\x04 \x03(\x03R\x11latestCommitTimes\"\xe0\x01\n" +
 	"\x18ApplyRestoreStepsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x122\n" +
-	"\x05steps\x18\x03 \x03(\v2\x1c.tessaly.node.v1.RestoreStepR\x05steps\"\xd1\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1c.tessaly.node.v1.RestoreStepR\x05steps\x12(\n" +
+	"\x10stops_at_reserve\x18\x14 \x01(\bR\x0estopsAtReserve\x129\n" +
+	"\n" +
+	"early_pass\x18\x15 \x01(\v2\x1a.tessaly.node.v1.EarlyPassR\tearlyPass\"\x81\x01\n" +
+	"\tEarlyPass\x12P\n" +
+	"\x12obsolete_documents\x18\x01 \x03(\v2!.tessaly.node.v1.ObsoleteDocumentR\x11obsoleteDocuments\x12\"\n" +
+	"\ris_last_batch\x18\x02 \x01(\bR\visLastBatch\">\n" +
+	"\x10ObsoleteDocument\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\x06R\x03uid\"\xd1\x02\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -969,7 +1104,7 @@ func file_internal_nodepb_restore_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_restore_proto_rawDescData
 }
 
-var file_internal_nodepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_nodepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_nodepb_restore_proto_goTypes = []any{
 	(*RestoreJobsResponse)(nil),         // 0: tessaly.node.v1.RestoreJobsResponse
 	(*OpenRestoreJobRequest)(nil),       // 1: tessaly.node.v1.OpenRestoreJobRequest
@@ -979,57 +1114,61 @@ var file_internal_nodepb_restore_proto_goTypes = []any{
 	(*ReadLiveRowsRequest)(nil),         // 5: tessaly.node.v1.ReadLiveRowsRequest
 	(*ApplyLostRevocationsRequest)(nil), // 6: tessaly.node.v1.ApplyLostRevocationsRequest
 	(*ApplyRestoreStepsRequest)(nil),    // 7: tessaly.node.v1.ApplyRestoreStepsRequest
-	(*RestoreStep)(nil),                 // 8: tessaly.node.v1.RestoreStep
-	(*TokenRemoval)(nil),                // 9: tessaly.node.v1.TokenRemoval
-	(*AccountRestoration)(nil),          // 10: tessaly.node.v1.AccountRestoration
-	(*TokenRestoration)(nil),            // 11: tessaly.node.v1.TokenRestoration
-	(*v1.Error)(nil),                    // 12: tessaly.v1.Error
-	(*logentry.RestoreJobRow)(nil),      // 13: tessaly.logentry.v1.RestoreJobRow
-	(*Principal)(nil),                   // 14: tessaly.node.v1.Principal
-	(*v1.RestoreSpecification)(nil),     // 15: tessaly.v1.RestoreSpecification
-	(*logentry.Row)(nil),                // 16: tessaly.logentry.v1.Row
-	(*logentry.AccountRow)(nil),         // 17: tessaly.logentry.v1.AccountRow
-	(*logentry.TokenRow)(nil),           // 18: tessaly.logentry.v1.TokenRow
-	(*SnapshotChunk)(nil),               // 19: tessaly.node.v1.SnapshotChunk
+	(*EarlyPass)(nil),                   // 8: tessaly.node.v1.EarlyPass
+	(*ObsoleteDocument)(nil),            // 9: tessaly.node.v1.ObsoleteDocument
+	(*RestoreStep)(nil),                 // 10: tessaly.node.v1.RestoreStep
+	(*TokenRemoval)(nil),                // 11: tessaly.node.v1.TokenRemoval
+	(*AccountRestoration)(nil),          // 12: tessaly.node.v1.AccountRestoration
+	(*TokenRestoration)(nil),            // 13: tessaly.node.v1.TokenRestoration
+	(*v1.Error)(nil),                    // 14: tessaly.v1.Error
+	(*logentry.RestoreJobRow)(nil),      // 15: tessaly.logentry.v1.RestoreJobRow
+	(*Principal)(nil),                   // 16: tessaly.node.v1.Principal
+	(*v1.RestoreSpecification)(nil),     // 17: tessaly.v1.RestoreSpecification
+	(*logentry.Row)(nil),                // 18: tessaly.logentry.v1.Row
+	(*logentry.AccountRow)(nil),         // 19: tessaly.logentry.v1.AccountRow
+	(*logentry.TokenRow)(nil),           // 20: tessaly.logentry.v1.TokenRow
+	(*SnapshotChunk)(nil),               // 21: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_nodepb_restore_proto_depIdxs = []int32{
-	12, // 0: tessaly.node.v1.RestoreJobsResponse.error:type_name -> tessaly.v1.Error
-	13, // 1: tessaly.node.v1.RestoreJobsResponse.jobs:type_name -> tessaly.logentry.v1.RestoreJobRow
-	14, // 2: tessaly.node.v1.OpenRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
-	15, // 3: tessaly.node.v1.OpenRestoreJobRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	14, // 4: tessaly.node.v1.CancelRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
-	16, // 5: tessaly.node.v1.ApplyLostRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	8,  // 6: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
-	9,  // 7: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
-	10, // 8: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
-	11, // 9: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
-	17, // 10: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
-	18, // 11: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
-	1,  // 12: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
-	2,  // 13: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	3,  // 14: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	2,  // 15: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	5,  // 16: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
-	7,  // 17: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
-	6,  // 18: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
-	2,  // 19: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	4,  // 20: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
-	3,  // 21: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	0,  // 22: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 23: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 24: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 25: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	19, // 26: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
-	0,  // 27: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 28: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 29: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 30: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 31: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 0: tessaly.node.v1.RestoreJobsResponse.error:type_name -> tessaly.v1.Error
+	15, // 1: tessaly.node.v1.RestoreJobsResponse.jobs:type_name -> tessaly.logentry.v1.RestoreJobRow
+	16, // 2: tessaly.node.v1.OpenRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
+	17, // 3: tessaly.node.v1.OpenRestoreJobRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	16, // 4: tessaly.node.v1.CancelRestoreJobRequest.principal:type_name -> tessaly.node.v1.Principal
+	18, // 5: tessaly.node.v1.ApplyLostRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	10, // 6: tessaly.node.v1.ApplyRestoreStepsRequest.steps:type_name -> tessaly.node.v1.RestoreStep
+	8,  // 7: tessaly.node.v1.ApplyRestoreStepsRequest.early_pass:type_name -> tessaly.node.v1.EarlyPass
+	9,  // 8: tessaly.node.v1.EarlyPass.obsolete_documents:type_name -> tessaly.node.v1.ObsoleteDocument
+	11, // 9: tessaly.node.v1.RestoreStep.remove_token:type_name -> tessaly.node.v1.TokenRemoval
+	12, // 10: tessaly.node.v1.RestoreStep.restore_account:type_name -> tessaly.node.v1.AccountRestoration
+	13, // 11: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
+	19, // 12: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
+	20, // 13: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
+	1,  // 14: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
+	2,  // 15: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	3,  // 16: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	2,  // 17: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	5,  // 18: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
+	7,  // 19: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
+	6,  // 20: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
+	2,  // 21: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	4,  // 22: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
+	3,  // 23: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	0,  // 24: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 25: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 26: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 27: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	21, // 28: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
+	0,  // 29: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 30: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 31: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 32: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 33: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	24, // [24:34] is the sub-list for method output_type
+	14, // [14:24] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_restore_proto_init() }
@@ -1038,20 +1177,20 @@ func file_internal_nodepb_restore_proto_init() {
 		return
 	}
 	file_internal_nodepb_shard_proto_init()
-	file_internal_nodepb_restore_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_nodepb_restore_proto_msgTypes[10].OneofWrappers = []any{
 		(*RestoreStep_RemoveToken)(nil),
 		(*RestoreStep_RestoreAccount)(nil),
 		(*RestoreStep_RestoreToken)(nil),
 	}
-	file_internal_nodepb_restore_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_nodepb_restore_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_nodepb_restore_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_nodepb_restore_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_restore_proto_rawDesc), len(file_internal_nodepb_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

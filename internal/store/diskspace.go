@@ -8,8 +8,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // DiskUse says how much of the disks' reserve, store.minimum_free_space, a task may use.
@@ -23,9 +25,6 @@ const (
 	// DiskUseNoReserve is for ordinary writes.
 	DiskUseNoReserve
 )
-
-// maxRemovalStepBytes is the mean size up to which restore steps count as removals, which carry little but keys.
-const maxRemovalStepBytes = 1 << 10
 
 // IsLowOnSpace reports whether the store's disk is using its reserve. It performs no I/O.
 func (s *Store) IsLowOnSpace() bool { return s.GetFreeBytes() < s.options.ReserveBytes }
@@ -65,8 +64,17 @@ func isRemoval(operation *tessalyv1.Operation) bool {
 	return operation.GetDeleteAccount() != nil || operation.GetDeleteToken() != nil || registry.IsPureRevocation(operation)
 }
 
+// checkRestoreReserve returns the rejection that ApplyRestoreStepsRequest.stops_at_reserve asks for.
+func (s *Store) checkRestoreReserve(request *nodepb.ApplyRestoreStepsRequest) error {
+	if isShort, _, _ := s.options.GetSpaceShortage(GetGroup(request.GetShard())); isShort && request.GetStopsAtReserve() && topology.IsUpgraded(s.options.Topology.Get()) {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED, "the stores of shard=%d are below store.minimum_free_space", request.GetShard())
+	}
+	return nil
+}
+
+// classifyRestoreDiskUse treats steps that are small on average as removals, which carry little but keys.
 func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
-	if request.SizeVT() <= maxRemovalStepBytes*len(request.GetSteps()) {
+	if request.SizeVT() <= registry.MaxSmallStepBytes*max(len(request.GetSteps())+len(request.GetEarlyPass().GetObsoleteDocuments()), 1) {
 		return DiskUseWholeReserve
 	}
 	return DiskUseHalfReserve

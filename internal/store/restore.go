@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -153,14 +154,18 @@ func (s *restoreApplyService) ApplyRestoreSteps(ctx context.Context, request *no
 	if shardCount == 0 {
 		return nil, status.Error(codes.Unavailable, "store has no topology yet")
 	}
-	// This rejection depends on no state, so it needs no entry.
-	if err := registry.ValidateRestoreSteps(request, shardCount); err != nil {
+	// These rejections depend on no row, so they need no entry.
+	if err := cmp.Or(registry.ValidateRestoreSteps(request, shardCount), s.store.checkRestoreReserve(request)); err != nil {
 		return &nodepb.RestoreJobsResponse{Error: apierror.ToProto(err)}, nil
 	}
 	// The cursor would skip the steps of a failed part, but no part commits unless all earlier ones do.
 	call, pacer, diskUse := &restoreCall{store: s.store}, s.store.pacing.restore, classifyRestoreDiskUse(request)
+	remainingCount := len(request.GetSteps())
 	for steps := range splitForPacing(request.GetSteps(), pacer) {
-		part := &nodepb.ApplyRestoreStepsRequest{Shard: request.GetShard(), JobId: request.GetJobId(), Steps: steps}
+		part := &nodepb.ApplyRestoreStepsRequest{Shard: request.GetShard(), JobId: request.GetJobId(), Steps: steps, EarlyPass: request.GetEarlyPass()}
+		if remainingCount -= len(steps); remainingCount > 0 && part.GetEarlyPass() != nil {
+			part.EarlyPass = new(nodepb.EarlyPass) // Its contents follow the last step.
+		}
 		addRestoreTask(call, Task{
 			Priority: PriorityBackground, Principal: registry.GetRestorePrincipal(request.GetJobId()), ByteCount: len(steps) * operationOverheadBytes,
 			DiskUse: diskUse, Pacer: pacer, PacedBytes: part.SizeVT() + len(steps)*stepCostBytes,

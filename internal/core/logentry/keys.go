@@ -63,7 +63,7 @@ const (
 	KindRestoreJob Kind = 0x28
 	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
 	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion. The
-	// common prefix of an account's token keys holds a FencedIssuanceRow.
+	// common prefix of an account's token keys holds a FencedIssuanceRow, and the document key of UID zero an EarlyProgressRow.
 	KindFencedWrite Kind = 0x29
 	// KindRequestBuckets has no further key bytes and lists the time buckets that have KindRequest rows.
 	KindRequestBuckets Kind = 0x2a

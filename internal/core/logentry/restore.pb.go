@@ -49,8 +49,12 @@ type RestoreJobRow struct {
 	ChangedAdminAccount bool `protobuf:"varint,14,opt,name=changed_admin_account,json=changedAdminAccount,proto3" json:"changed_admin_account,omitempty"`
 	// The job is cancelled, but writes of the admin tokens that it has changed may still commit, so close_time is provisional.
 	AwaitsAuthorizedWrites bool `protobuf:"varint,15,opt,name=awaits_authorized_writes,json=awaitsAuthorizedWrites,proto3" json:"awaits_authorized_writes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Some account has an EarlyProgressRow.
+	HasEarlySteps bool `protobuf:"varint,30,opt,name=has_early_steps,json=hasEarlySteps,proto3" json:"has_early_steps,omitempty"`
+	// The steps that free space have been applied ahead of the cursor.
+	HasFinishedEarlyPass bool `protobuf:"varint,31,opt,name=has_finished_early_pass,json=hasFinishedEarlyPass,proto3" json:"has_finished_early_pass,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreJobRow) Reset() {
@@ -188,6 +192,84 @@ func (x *RestoreJobRow) GetAwaitsAuthorizedWrites() bool {
 	return false
 }
 
+func (x *RestoreJobRow) GetHasEarlySteps() bool {
+	if x != nil {
+		return x.HasEarlySteps
+	}
+	return false
+}
+
+func (x *RestoreJobRow) GetHasFinishedEarlyPass() bool {
+	if x != nil {
+		return x.HasFinishedEarlyPass
+	}
+	return false
+}
+
+// EarlyProgressRow is the cursor of one account whose first steps were applied ahead of the job's cursor.
+type EarlyProgressRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the last such step, if any.
+	Step []byte `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// As RestoreJobRow.cursor_account_skipped.
+	IsSkipped bool `protobuf:"varint,2,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
+	// The next step needs space, so the account takes no further early step.
+	HasEnded      bool `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyProgressRow) Reset() {
+	*x = EarlyProgressRow{}
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyProgressRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyProgressRow) ProtoMessage() {}
+
+func (x *EarlyProgressRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyProgressRow.ProtoReflect.Descriptor instead.
+func (*EarlyProgressRow) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EarlyProgressRow) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *EarlyProgressRow) GetIsSkipped() bool {
+	if x != nil {
+		return x.IsSkipped
+	}
+	return false
+}
+
+func (x *EarlyProgressRow) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 // RestoreFencesRow is what every write must know about the open jobs. Their ranges are disjoint.
 type RestoreFencesRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -200,7 +282,7 @@ type RestoreFencesRow struct {
 
 func (x *RestoreFencesRow) Reset() {
 	*x = RestoreFencesRow{}
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[1]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +294,7 @@ func (x *RestoreFencesRow) String() string {
 func (*RestoreFencesRow) ProtoMessage() {}
 
 func (x *RestoreFencesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[1]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +307,7 @@ func (x *RestoreFencesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFencesRow.ProtoReflect.Descriptor instead.
 func (*RestoreFencesRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreFencesRow) GetFences() []*RestoreFence {
@@ -256,7 +338,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[2]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +350,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[2]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +363,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreFence) GetJobId() string {
@@ -343,7 +425,7 @@ type FencedWriteRow struct {
 
 func (x *FencedWriteRow) Reset() {
 	*x = FencedWriteRow{}
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[3]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +437,7 @@ func (x *FencedWriteRow) String() string {
 func (*FencedWriteRow) ProtoMessage() {}
 
 func (x *FencedWriteRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[3]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +450,7 @@ func (x *FencedWriteRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencedWriteRow.ProtoReflect.Descriptor instead.
 func (*FencedWriteRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FencedWriteRow) GetPreviousUid() uint64 {
@@ -447,7 +529,7 @@ type FencedIssuanceRow struct {
 
 func (x *FencedIssuanceRow) Reset() {
 	*x = FencedIssuanceRow{}
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[4]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +541,7 @@ func (x *FencedIssuanceRow) String() string {
 func (*FencedIssuanceRow) ProtoMessage() {}
 
 func (x *FencedIssuanceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[4]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +554,7 @@ func (x *FencedIssuanceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencedIssuanceRow.ProtoReflect.Descriptor instead.
 func (*FencedIssuanceRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FencedIssuanceRow) GetTokenCount() uint64 {
@@ -493,7 +575,7 @@ var File_internal_core_logentry_restore_proto protoreflect.FileDescriptor
 
 const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\n" +
-	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\x80\x05\n" +
+	"$internal/core/logentry/restore.proto\x12\x13tessaly.logentry.v1\x1a\x1capi/tessaly/v1/restore.proto\"\xdf\x05\n" +
 	"\rRestoreJobRow\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12.\n" +
@@ -513,7 +595,14 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\rcancel_reason\x18\f \x01(\tR\fcancelReason\x12\x1a\n" +
 	"\bblocking\x18\r \x01(\bR\bblocking\x122\n" +
 	"\x15changed_admin_account\x18\x0e \x01(\bR\x13changedAdminAccount\x128\n" +
-	"\x18awaits_authorized_writes\x18\x0f \x01(\bR\x16awaitsAuthorizedWrites\"\x88\x01\n" +
+	"\x18awaits_authorized_writes\x18\x0f \x01(\bR\x16awaitsAuthorizedWrites\x12&\n" +
+	"\x0fhas_early_steps\x18\x1e \x01(\bR\rhasEarlySteps\x125\n" +
+	"\x17has_finished_early_pass\x18\x1f \x01(\bR\x14hasFinishedEarlyPass\"b\n" +
+	"\x10EarlyProgressRow\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1d\n" +
+	"\n" +
+	"is_skipped\x18\x02 \x01(\bR\tisSkipped\x12\x1b\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x88\x01\n" +
 	"\x10RestoreFencesRow\x129\n" +
 	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\x129\n" +
 	"\x06blocks\x18\x02 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06blocks\"\x98\x01\n" +
@@ -551,23 +640,24 @@ func file_internal_core_logentry_restore_proto_rawDescGZIP() []byte {
 	return file_internal_core_logentry_restore_proto_rawDescData
 }
 
-var file_internal_core_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_core_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_core_logentry_restore_proto_goTypes = []any{
 	(*RestoreJobRow)(nil),           // 0: tessaly.logentry.v1.RestoreJobRow
-	(*RestoreFencesRow)(nil),        // 1: tessaly.logentry.v1.RestoreFencesRow
-	(*RestoreFence)(nil),            // 2: tessaly.logentry.v1.RestoreFence
-	(*FencedWriteRow)(nil),          // 3: tessaly.logentry.v1.FencedWriteRow
-	(*FencedIssuanceRow)(nil),       // 4: tessaly.logentry.v1.FencedIssuanceRow
-	(*v1.RestoreSpecification)(nil), // 5: tessaly.v1.RestoreSpecification
-	(v1.RestoreState)(0),            // 6: tessaly.v1.RestoreState
-	(*v1.RestoreReport)(nil),        // 7: tessaly.v1.RestoreReport
+	(*EarlyProgressRow)(nil),        // 1: tessaly.logentry.v1.EarlyProgressRow
+	(*RestoreFencesRow)(nil),        // 2: tessaly.logentry.v1.RestoreFencesRow
+	(*RestoreFence)(nil),            // 3: tessaly.logentry.v1.RestoreFence
+	(*FencedWriteRow)(nil),          // 4: tessaly.logentry.v1.FencedWriteRow
+	(*FencedIssuanceRow)(nil),       // 5: tessaly.logentry.v1.FencedIssuanceRow
+	(*v1.RestoreSpecification)(nil), // 6: tessaly.v1.RestoreSpecification
+	(v1.RestoreState)(0),            // 7: tessaly.v1.RestoreState
+	(*v1.RestoreReport)(nil),        // 8: tessaly.v1.RestoreReport
 }
 var file_internal_core_logentry_restore_proto_depIdxs = []int32{
-	5, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
-	6, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
-	7, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
-	2, // 3: tessaly.logentry.v1.RestoreFencesRow.fences:type_name -> tessaly.logentry.v1.RestoreFence
-	2, // 4: tessaly.logentry.v1.RestoreFencesRow.blocks:type_name -> tessaly.logentry.v1.RestoreFence
+	6, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
+	7, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
+	8, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
+	3, // 3: tessaly.logentry.v1.RestoreFencesRow.fences:type_name -> tessaly.logentry.v1.RestoreFence
+	3, // 4: tessaly.logentry.v1.RestoreFencesRow.blocks:type_name -> tessaly.logentry.v1.RestoreFence
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -586,7 +676,7 @@ func file_internal_core_logentry_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_logentry_restore_proto_rawDesc), len(file_internal_core_logentry_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

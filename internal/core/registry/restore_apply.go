@@ -65,9 +65,15 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 		for count < len(steps) && steps[count].GetAccount() == steps[0].GetAccount() {
 			count++
 		}
-		applier.applyAccountSteps(steps[:count])
+		if request.GetEarlyPass() == nil {
+			applier.applyStepsAtCursor(steps[:count])
+		} else {
+			applier.applyEarlySteps(steps[:count])
+		}
 		steps = steps[count:]
 	}
+	applier.removeObsoleteDocuments(request.GetEarlyPass().GetObsoleteDocuments())
+	job.HasFinishedEarlyPass = job.GetHasFinishedEarlyPass() || request.GetEarlyPass().GetIsLastBatch()
 	job.State = tessalyv1.RestoreState_RESTORE_STATE_APPLYING
 	r.splitLargeReport(job)
 	r.putJob(job)
@@ -78,15 +84,13 @@ func isAfterCursor(step *nodepb.RestoreStep, job *logentry.RestoreJobRow) bool {
 	return cmp.Or(cmp.Compare(step.GetAccount(), job.GetCursorAccount()), bytes.Compare(encodeStepPosition(step), job.GetCursorStep())) > 0
 }
 
-// applyAccountSteps applies the batch's steps of one account, and moves the cursor past them.
-func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
+// applyAccountSteps applies the batch's steps of one account, unless that is skipped with all its further steps.
+func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) (isSkipped bool) {
 	a.name = steps[0].GetAccount()
 	a.live, a.written = a.getAccountRow(a.name), a.getFencedWrite(a.fence, a.name)
 	a.scheduledUID, a.blockedUIDs = 0, steps[0].GetBlockedUids()
-	wasSkipped := a.job.GetCursorAccountSkipped() && a.job.GetCursorAccount() == a.name
-	a.job.CursorAccount, a.job.CursorStep = a.name, encodeStepPosition(steps[len(steps)-1])
-	if a.job.CursorAccountSkipped = wasSkipped || a.skipIfReplaced(steps[0].GetTargetUid()); a.job.GetCursorAccountSkipped() {
-		return
+	if a.skipIfReplaced(steps[0].GetTargetUid()) {
+		return true
 	}
 	firstMutation, wasAdmin := len(a.mutations), slices.ContainsFunc(a.live.GetScopes(), allowsWrites)
 	for _, step := range steps {
@@ -106,6 +110,7 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) {
 		a.recordOperation(a.name, firstMutation)
 		a.job.ChangedAdminAccount = a.job.GetChangedAdminAccount() || wasAdmin
 	}
+	return false
 }
 
 // skipIfReplaced reports whether the whole account must be left, because the name was written after the

@@ -51,7 +51,7 @@ func encodeStepPosition(step *nodepb.RestoreStep) []byte {
 // ValidateRestoreSteps checks everything about a batch that does not depend on the shard's rows, so a
 // store calls it outside its write path.
 func ValidateRestoreSteps(request *nodepb.ApplyRestoreStepsRequest, shardCount uint32) error {
-	if err := ValidateJobID(request.GetJobId()); err != nil {
+	if err := cmp.Or(ValidateJobID(request.GetJobId()), validateEarlyPass(request.GetEarlyPass())); err != nil {
 		return err
 	}
 	steps, size := request.GetSteps(), 0

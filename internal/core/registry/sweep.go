@@ -26,8 +26,8 @@ const (
 // leader uses one zero Sweeper for each shard and term. Its cursors are rows, so a step whose entry is
 // never committed is simply repeated. It is not safe for concurrent use.
 type Sweeper struct {
-	// IsShortOfCapacity removes the tokens and documents of deleted accounts at once, unless a restore is open. A later
-	// restore takes them from the vault.
+	// IsShortOfCapacity removes the tokens and documents of deleted accounts at once, except those that an open restore may
+	// need. A later restore takes them from the vault.
 	IsShortOfCapacity bool
 	// OwedRecordCount raises the next step's limit of tokens, revocations and deleted accounts.
 	OwedRecordCount int
@@ -36,6 +36,7 @@ type Sweeper struct {
 	// accountedThrough is the monotonic time up to which elapsed time has advanced the watermark.
 	accountedThrough time.Duration
 	jobScan          jobScan
+	fencedScan       fencedScan
 }
 
 // sweepStep holds the state of one step.
@@ -63,6 +64,9 @@ func (s *Sweeper) Step(reader Reader, environment Environment, monotonicTime tim
 	}
 	step.removeExpiredTokens()
 	step.removeDeletedAccounts()
+	if s.IsShortOfCapacity && len(step.getFences()) > 0 {
+		step.removeUnneededAccounts(&s.fencedScan)
+	}
 	if count := len(step.mutations); count > 0 {
 		outcome.Operations = []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_SWEEP, MutationCount: uint32(count)}}
 	}
@@ -211,7 +215,7 @@ func (s *sweepStep) removeDeletedAccounts() {
 			// of waiting, lets the cursor reach the deletions outside the job's range.
 			s.scheduleSweep(s.CommitTime, name, key.UID)
 		default:
-			if budget -= s.removeAccountTokens(name, key.UID, budget); budget == 0 {
+			if budget -= s.removeAccountTokens(name, key.UID, &s.cursor.TokenKey, budget); budget == 0 {
 				s.cursor.DeletedAccountKey, s.hasMore = row.GetKey(), true
 				return
 			}
@@ -223,13 +227,13 @@ func (s *sweepStep) removeDeletedAccounts() {
 	s.hasMore = s.hasMore || len(rows) == s.recordLimit
 }
 
-// removeAccountTokens removes at most limit tokens of a UID, and returns their number.
-func (s *sweepStep) removeAccountTokens(name string, uid uint64, limit int) int {
+// removeAccountTokens removes at most limit tokens of a UID from cursor on, advances that, and returns their number.
+func (s *sweepStep) removeAccountTokens(name string, uid uint64, cursor *[]byte, limit int) int {
 	start := logentry.OwnerKey(logentry.KindToken, name, uid)
-	rows := s.collectRows(start, s.cursor.GetTokenKey(), logentry.PrefixEnd(start), limit)
+	rows := s.collectRows(start, *cursor, logentry.PrefixEnd(start), limit)
 	for _, row := range rows {
 		s.deleteTokenRows(name, uid, s.parseKey(row.GetKey()).TokenID)
-		s.cursor.TokenKey = computeSuccessor(row.GetKey())
+		*cursor = computeSuccessor(row.GetKey())
 	}
 	return len(rows)
 }

@@ -128,6 +128,10 @@ func (r *runner) waitForAuthorizedWrites(ctx context.Context) error {
 }
 
 func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) error {
+	mayUseReserve, err := r.mayUseReserve(ctx, job)
+	if err != nil {
+		return err
+	}
 	if err := r.manager.transferSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -144,5 +148,5 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	}
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),
 		"cursor_account", job.GetCursorAccount(), "uses_live_rows", c.usesLiveRows)
-	return (&transfer{comparison: c, find: find, jobID: job.GetJobId()}).run(ctx, job.GetCursorAccount())
+	return (&transfer{comparison: c, find: find, jobID: job.GetJobId(), stopsAtReserve: !mayUseReserve}).runWithinSpace(ctx, job)
 }

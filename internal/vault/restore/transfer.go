@@ -34,6 +34,8 @@ type transfer struct {
 	find  FindLeaderFunc
 	jobID string
 	pacer pacer
+	// stopsAtReserve is that of nodepb.ApplyRestoreStepsRequest.
+	stopsAtReserve bool
 }
 
 // run sends the lost revocations, and then the steps of the accounts from start on. It does not finish the job.
@@ -83,41 +85,43 @@ func (t *transfer) scanBatches(ctx context.Context, start string, output chan<- 
 
 func (t *transfer) loadBatches(ctx context.Context, input <-chan []step, output chan<- []*nodepb.RestoreStep) error {
 	for batch := range input {
-		documents, messages := make([]*history.Version, len(batch)), make([]*nodepb.RestoreStep, len(batch))
-		for index, s := range batch {
-			documents[index], messages[index] = s.document, s.message
+		messages, err := t.loadBatch(ctx, batch)
+		if err == nil {
+			err = send(ctx, output, messages)
 		}
-		if err := t.shard.LoadValues(ctx, documents); err != nil {
-			return err
-		}
-		for _, s := range batch {
-			s.attachDocument()
-		}
-		err := registry.ValidateRestoreSteps(t.buildRequest(messages), t.shard.GetState().GetShardCount())
-		if err = cmp.Or(err, registry.CheckStepsAgainstFence(messages, t.names, t.liveSequence)); err != nil {
-			return fmt.Errorf("%w: %w", errPermanent, err)
-		}
-		if err := send(ctx, output, messages); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// loadBatch returns the validated messages of the steps, with their documents.
+func (t *transfer) loadBatch(ctx context.Context, batch []step) ([]*nodepb.RestoreStep, error) {
+	documents, messages := make([]*history.Version, len(batch)), make([]*nodepb.RestoreStep, len(batch))
+	for index, s := range batch {
+		documents[index], messages[index] = s.document, s.message
+	}
+	if err := t.shard.LoadValues(ctx, documents); err != nil {
+		return nil, err
+	}
+	for _, s := range batch {
+		s.attachDocument()
+	}
+	err := registry.ValidateRestoreSteps(t.buildRequest(messages), t.shard.GetState().GetShardCount())
+	if err = cmp.Or(err, registry.CheckStepsAgainstFence(messages, t.names, t.liveSequence)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errPermanent, err)
+	}
+	return messages, nil
+}
+
 func (t *transfer) buildRequest(steps []*nodepb.RestoreStep) *nodepb.ApplyRestoreStepsRequest {
-	return &nodepb.ApplyRestoreStepsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Steps: steps}
+	return &nodepb.ApplyRestoreStepsRequest{Shard: t.shard.GetNumber(), JobId: t.jobID, Steps: steps, StopsAtReserve: t.stopsAtReserve}
 }
 
 func (t *transfer) commitBatches(ctx context.Context, input <-chan []*nodepb.RestoreStep) error {
 	for steps := range input {
-		var applied *logentry.Position
-		if leader, found := t.find(t.shard.GetNumber()); found {
-			applied = leader.Applied
-		}
-		if err := sleep(ctx, t.pacer.computeDelay(time.Now(), t.shard.GetHead(), applied)); err != nil {
-			return err
-		}
-		job, err := callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyRestoreSteps, t.buildRequest(steps))
+		job, err := t.commitBatch(ctx, t.buildRequest(steps))
 		if err != nil {
 			return err
 		}
@@ -126,6 +130,17 @@ func (t *transfer) commitBatches(ctx context.Context, input <-chan []*nodepb.Res
 		}
 	}
 	return nil
+}
+
+func (t *transfer) commitBatch(ctx context.Context, request *nodepb.ApplyRestoreStepsRequest) (*logentry.RestoreJobRow, error) {
+	var applied *logentry.Position
+	if leader, found := t.find(t.shard.GetNumber()); found {
+		applied = leader.Applied
+	}
+	if err := sleep(ctx, t.pacer.computeDelay(time.Now(), t.shard.GetHead(), applied)); err != nil {
+		return nil, err
+	}
+	return callLeader(ctx, t.find, nodepb.RestoreApplyServiceClient.ApplyRestoreSteps, request)
 }
 
 func send[T any](ctx context.Context, output chan<- T, value T) error {
