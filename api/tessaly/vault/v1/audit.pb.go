@@ -32,6 +32,9 @@ const (
 	RowType_ROW_TYPE_ACCOUNT_REVOCATION        RowType = 4
 	RowType_ROW_TYPE_ACCOUNT_TOKENS_REVOCATION RowType = 5
 	RowType_ROW_TYPE_PREFIX_REVOCATION         RowType = 6
+	// The row, and the revocation, of a credential from which the requested token descends.
+	RowType_ROW_TYPE_ANCESTOR            RowType = 7
+	RowType_ROW_TYPE_ANCESTOR_REVOCATION RowType = 8
 )
 
 // Enum value maps for RowType.
@@ -44,6 +47,8 @@ var (
 		4: "ROW_TYPE_ACCOUNT_REVOCATION",
 		5: "ROW_TYPE_ACCOUNT_TOKENS_REVOCATION",
 		6: "ROW_TYPE_PREFIX_REVOCATION",
+		7: "ROW_TYPE_ANCESTOR",
+		8: "ROW_TYPE_ANCESTOR_REVOCATION",
 	}
 	RowType_value = map[string]int32{
 		"ROW_TYPE_UNSPECIFIED":               0,
@@ -53,6 +58,8 @@ var (
 		"ROW_TYPE_ACCOUNT_REVOCATION":        4,
 		"ROW_TYPE_ACCOUNT_TOKENS_REVOCATION": 5,
 		"ROW_TYPE_PREFIX_REVOCATION":         6,
+		"ROW_TYPE_ANCESTOR":                  7,
+		"ROW_TYPE_ANCESTOR_REVOCATION":       8,
 	}
 )
 
@@ -245,7 +252,7 @@ func (x *Timeline) GetHasGap() bool {
 
 type TimelineSeries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the shards' own entries, and "(others)" for what exceeds a node's limit of 200,000 buckets.
+	// Empty for the shards' own entries, and "(others)" for the sum of the smallest series beyond a limit of 200,000 buckets.
 	Principal string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Such as "delete_account".
 	Operation string `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -531,8 +538,10 @@ type KeyEvent struct {
 	Disabled   bool     `protobuf:"varint,11,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// A digest of the stored document, which shows when it changed. Empty if there is none or it is unknown.
 	DocumentDigest []byte `protobuf:"bytes,12,opt,name=document_digest,json=documentDigest,proto3" json:"document_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for ROW_TYPE_ANCESTOR and ROW_TYPE_ANCESTOR_REVOCATION.
+	AncestorTokenId string `protobuf:"bytes,13,opt,name=ancestor_token_id,json=ancestorTokenId,proto3" json:"ancestor_token_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyEvent) Reset() {
@@ -647,6 +656,13 @@ func (x *KeyEvent) GetDocumentDigest() []byte {
 		return x.DocumentDigest
 	}
 	return nil
+}
+
+func (x *KeyEvent) GetAncestorTokenId() string {
+	if x != nil {
+		return x.AncestorTokenId
+	}
+	return ""
 }
 
 type ListRevocationsRequest struct {
@@ -1027,7 +1043,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x06events\x18\x02 \x03(\v2\x1a.tessaly.vault.v1.KeyEventR\x06events\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12E\n" +
 	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xa0\x03\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\xcc\x03\n" +
 	"\bKeyEvent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12;\n" +
 	"\vcommit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -1044,7 +1060,8 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x06scopes\x18\n" +
 	" \x03(\tR\x06scopes\x12\x1a\n" +
 	"\bdisabled\x18\v \x01(\bR\bdisabled\x12'\n" +
-	"\x0fdocument_digest\x18\f \x01(\fR\x0edocumentDigest\"\xdd\x01\n" +
+	"\x0fdocument_digest\x18\f \x01(\fR\x0edocumentDigest\x12*\n" +
+	"\x11ancestor_token_id\x18\r \x01(\tR\x0fancestorTokenId\"\xdd\x01\n" +
 	"\x16ListRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x129\n" +
@@ -1082,7 +1099,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12+\n" +
 	"\x11archived_sequence\x18\x0f \x01(\x04R\x10archivedSequence\x12#\n" +
 	"\rclient_secret\x18\x14 \x01(\bR\fclientSecret\x12&\n" +
-	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId*\xd5\x01\n" +
+	"\x0fparent_token_id\x18\x15 \x01(\tR\rparentTokenId*\x8e\x02\n" +
 	"\aRowType\x12\x18\n" +
 	"\x14ROW_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ROW_TYPE_ACCOUNT\x10\x01\x12\x12\n" +
@@ -1090,7 +1107,9 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\x19ROW_TYPE_TOKEN_REVOCATION\x10\x03\x12\x1f\n" +
 	"\x1bROW_TYPE_ACCOUNT_REVOCATION\x10\x04\x12&\n" +
 	"\"ROW_TYPE_ACCOUNT_TOKENS_REVOCATION\x10\x05\x12\x1e\n" +
-	"\x1aROW_TYPE_PREFIX_REVOCATION\x10\x062\x95\x02\n" +
+	"\x1aROW_TYPE_PREFIX_REVOCATION\x10\x06\x12\x15\n" +
+	"\x11ROW_TYPE_ANCESTOR\x10\a\x12 \n" +
+	"\x1cROW_TYPE_ANCESTOR_REVOCATION\x10\b2\x95\x02\n" +
 	"\fAuditService\x12O\n" +
 	"\vGetTimeline\x12$.tessaly.vault.v1.GetTimelineRequest\x1a\x1a.tessaly.vault.v1.Timeline\x12U\n" +
 	"\rGetKeyHistory\x12&.tessaly.vault.v1.GetKeyHistoryRequest\x1a\x1c.tessaly.vault.v1.KeyHistory\x12]\n" +

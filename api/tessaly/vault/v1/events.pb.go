@@ -313,9 +313,11 @@ type EventPage struct {
 	// The page covers the commit times from start_time through this one. It is below start_time if those are not archived yet.
 	ThroughTime int64 `protobuf:"fixed64,2,opt,name=through_time,json=throughTime,proto3" json:"through_time,omitempty"`
 	// Set instead of events if the copy lacks entries from start_time on. GAP_REASON_EXPIRED marks those before its oldest.
-	Gap           *Gap `protobuf:"bytes,3,opt,name=gap,proto3" json:"gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gap *Gap `protobuf:"bytes,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The page ends with the copy's newest entry, which is older than a healthy copy's. Another copy may have later ones.
+	EndsAtLaggingHead bool `protobuf:"varint,4,opt,name=ends_at_lagging_head,json=endsAtLaggingHead,proto3" json:"ends_at_lagging_head,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EventPage) Reset() {
@@ -367,6 +369,13 @@ func (x *EventPage) GetGap() *Gap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *EventPage) GetEndsAtLaggingHead() bool {
+	if x != nil {
+		return x.EndsAtLaggingHead
+	}
+	return false
 }
 
 // Event is what one operation did to one account, token or prefix. The sweep of expired records has no events.
@@ -685,11 +694,12 @@ const file_api_tessaly_vault_v1_events_proto_rawDesc = "" +
 	"\x06filter\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.EventFilterR\x06filter\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x03 \x01(\x10R\tstartTime\x12\x19\n" +
-	"\bend_time\x18\x04 \x01(\x10R\aendTime\"\x88\x01\n" +
+	"\bend_time\x18\x04 \x01(\x10R\aendTime\"\xb9\x01\n" +
 	"\tEventPage\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.tessaly.vault.v1.EventR\x06events\x12!\n" +
 	"\fthrough_time\x18\x02 \x01(\x10R\vthroughTime\x12'\n" +
-	"\x03gap\x18\x03 \x01(\v2\x15.tessaly.vault.v1.GapR\x03gap\"\x97\x05\n" +
+	"\x03gap\x18\x03 \x01(\v2\x15.tessaly.vault.v1.GapR\x03gap\x12/\n" +
+	"\x14ends_at_lagging_head\x18\x04 \x01(\bR\x11endsAtLaggingHead\"\x97\x05\n" +
 	"\x05Event\x12\x1f\n" +
 	"\vcommit_time\x18\x01 \x01(\x10R\n" +
 	"commitTime\x12\x1a\n" +

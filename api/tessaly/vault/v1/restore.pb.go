@@ -30,8 +30,10 @@ type PlanRestoreRequest struct {
 	ListAllRegrantedAccounts bool `protobuf:"varint,2,opt,name=list_all_regranted_accounts,json=listAllRegrantedAccounts,proto3" json:"list_all_regranted_accounts,omitempty"`
 	// Without it, a plan that needs a state in GetStatusResponse.unverified_intervals fails with FAILED_PRECONDITION.
 	AllowUncheckedImage bool `protobuf:"varint,3,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Compares the target time with this job's fences instead of the present. The job must have exactly this specification.
+	JobId         string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanRestoreRequest) Reset() {
@@ -83,6 +85,13 @@ func (x *PlanRestoreRequest) GetAllowUncheckedImage() bool {
 		return x.AllowUncheckedImage
 	}
 	return false
+}
+
+func (x *PlanRestoreRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
 }
 
 type FindEarlierWritesRequest struct {
@@ -289,7 +298,10 @@ type RestorePlan struct {
 	FirstReinstatedTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=first_reinstated_time,json=firstReinstatedTime,proto3" json:"first_reinstated_time,omitempty"`
 	// The tokens of changes.tokens_removed by the principal that issued them, with "(others)" as in undone_writes. The key is
 	// empty if the history does not say.
+	// A token with RecordDiff.descends_from counts for that principal.
 	RemovedTokens map[string]uint64 `protobuf:"bytes,14,rep,name=removed_tokens,json=removedTokens,proto3" json:"removed_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in the request. A node of an earlier release leaves it empty, and compares the target time with the present.
+	JobId         string `protobuf:"bytes,15,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +434,13 @@ func (x *RestorePlan) GetRemovedTokens() map[string]uint64 {
 	return nil
 }
 
+func (x *RestorePlan) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
 type RestoreDiff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*RecordDiff          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -492,8 +511,11 @@ type RecordDiff struct {
 	CurrentScopes    []string `protobuf:"bytes,7,rep,name=current_scopes,json=currentScopes,proto3" json:"current_scopes,omitempty"`
 	RestoredScopes   []string `protobuf:"bytes,8,rep,name=restored_scopes,json=restoredScopes,proto3" json:"restored_scopes,omitempty"`
 	RestoredDisabled bool     `protobuf:"varint,9,opt,name=restored_disabled,json=restoredDisabled,proto3" json:"restored_disabled,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a token that is removed: the principal of changed_by_principal or blocked_principals that issued one of its
+	// ancestors after the target time, if any.
+	DescendsFrom  string `protobuf:"bytes,10,opt,name=descends_from,json=descendsFrom,proto3" json:"descends_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordDiff) Reset() {
@@ -587,6 +609,13 @@ func (x *RecordDiff) GetRestoredDisabled() bool {
 		return x.RestoredDisabled
 	}
 	return false
+}
+
+func (x *RecordDiff) GetDescendsFrom() string {
+	if x != nil {
+		return x.DescendsFrom
+	}
+	return ""
 }
 
 type ApproveRestoreRequest struct {
@@ -946,11 +975,12 @@ var File_api_tessaly_vault_v1_restore_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x01\n" +
+	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe6\x01\n" +
 	"\x12PlanRestoreRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12=\n" +
 	"\x1blist_all_regranted_accounts\x18\x02 \x01(\bR\x18listAllRegrantedAccounts\x122\n" +
-	"\x15allow_unchecked_image\x18\x03 \x01(\bR\x13allowUncheckedImage\"b\n" +
+	"\x15allow_unchecked_image\x18\x03 \x01(\bR\x13allowUncheckedImage\x12\x15\n" +
+	"\x06job_id\x18\x04 \x01(\tR\x05jobId\"b\n" +
 	"\x18FindEarlierWritesRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"\x90\x01\n" +
 	"\rEarlierWrites\x12<\n" +
@@ -960,7 +990,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xcb\b\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xe2\b\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -977,7 +1007,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x10needs_every_copy\x18\v \x01(\bR\x0eneedsEveryCopy\x12`\n" +
 	"\x11reinstated_writes\x18\f \x03(\v23.tessaly.vault.v1.RestorePlan.ReinstatedWritesEntryR\x10reinstatedWrites\x12N\n" +
 	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x12W\n" +
-	"\x0eremoved_tokens\x18\x0e \x03(\v20.tessaly.vault.v1.RestorePlan.RemovedTokensEntryR\rremovedTokens\x1a?\n" +
+	"\x0eremoved_tokens\x18\x0e \x03(\v20.tessaly.vault.v1.RestorePlan.RemovedTokensEntryR\rremovedTokens\x12\x15\n" +
+	"\x06job_id\x18\x0f \x01(\tR\x05jobId\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
@@ -989,7 +1020,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
 	"\vRestoreDiff\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.tessaly.vault.v1.RecordDiffR\arecords\x121\n" +
-	"\x04plan\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.RestorePlanR\x04plan\"\xb4\x02\n" +
+	"\x04plan\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.RestorePlanR\x04plan\"\xd9\x02\n" +
 	"\n" +
 	"RecordDiff\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
@@ -1000,7 +1031,9 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x0echanged_fields\x18\x06 \x03(\tR\rchangedFields\x12%\n" +
 	"\x0ecurrent_scopes\x18\a \x03(\tR\rcurrentScopes\x12'\n" +
 	"\x0frestored_scopes\x18\b \x03(\tR\x0erestoredScopes\x12+\n" +
-	"\x11restored_disabled\x18\t \x01(\bR\x10restoredDisabled\"\xf6\x02\n" +
+	"\x11restored_disabled\x18\t \x01(\bR\x10restoredDisabled\x12#\n" +
+	"\rdescends_from\x18\n" +
+	" \x01(\tR\fdescendsFrom\"\xf6\x02\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
