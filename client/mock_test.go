@@ -91,6 +91,7 @@ func startMockCluster(t testing.TB, zones ...string) *mockCluster {
 		tessalyv1.RegisterCheckServiceServer(g.server, g)
 		tessalyv1.RegisterRegistryServiceServer(g.server, callstreamtest.Registry{Intercept: cluster.interceptCall})
 		tessalyv1.RegisterClusterServiceServer(g.server, tessalyv1.UnimplementedClusterServiceServer{})
+		tessalyv1.RegisterRestoreServiceServer(g.server, tessalyv1.UnimplementedRestoreServiceServer{})
 		healthpb.RegisterHealthServer(g.server, g.health)
 		go func() { _ = g.server.Serve(listener) }()
 		t.Cleanup(func() { g.server.Stop(); _ = listener.Close() })

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/core/requestid"
 )
 
 const (
@@ -154,23 +157,35 @@ func (c *Client) selectRequestGateway(triedGateways uint64) *gateway {
 	})
 }
 
-// Connection returns a connection for the generated clients of other services on the gateways. Unary
-// calls are retried across gateways as reads are, so they must be idempotent, and they fail with an
-// *Error. A streaming call goes to the best gateway and is not retried.
+// Connection returns a connection for the generated clients of other services on the gateways. Unary calls are retried across
+// gateways, and fail with an *Error. Each has a request ID and an attempt time in its metadata, by which a change of the membership takes
+// effect once. Any other call must be idempotent. A streaming call goes to the best gateway and is not retried.
 func (c *Client) Connection() grpc.ClientConnInterface { return failoverConnection{client: c} }
 
 type failoverConnection struct {
 	client *Client
+	// hasUnrecordedRejections is set for calls of which a delayed attempt can succeed after another was rejected.
+	hasUnrecordedRejections bool
 }
 
 func (f failoverConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, tessalyv1.RequestIDMetadataKey, requestid.Generate())
+	var state writeState
 	failure := f.client.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
-		return connection.Invoke(ctx, method, request, response, options...)
+		err := connection.Invoke(f.client.attachAttemptTime(ctx), method, request, response, options...)
+		if err != nil {
+			state.recordFailure(convertError(err), connection.mayHaveArrived())
+		}
+		return err
 	})
-	if failure != nil {
+	switch {
+	case failure == nil:
+		return nil
+	case f.hasUnrecordedRejections && state.hasUnknownAttempt && failure.Reason != ReasonUnavailable:
+		return newError(ReasonUnavailable, "an attempt got no answer, and another was rejected: %s", failure.Message)
+	default:
 		return failure
 	}
-	return nil
 }
 
 func (f failoverConnection) NewStream(

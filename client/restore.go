@@ -53,7 +53,7 @@ func (c *Client) OpenRestore(ctx context.Context, jobID string, restore Restore)
 		return nil, newError(ReasonInvalidArgument, "job_id is empty, expected an ID such as that of GenerateRestoreJobID")
 	}
 	request := &tessalyv1.OpenRestoreRequest{JobId: jobID, Specification: restore.BuildSpecification(), AllowUnboundedRange: restore.AllowUnboundedRange}
-	return c.getRestoreService().OpenRestore(ctx, request)
+	return c.getRestoreChangeService().OpenRestore(ctx, request)
 }
 
 // GetRestore returns the status of a job, open or closed.
@@ -69,9 +69,13 @@ func (c *Client) ListRestores(ctx context.Context) ([]*RestoreStatus, error) {
 
 // CancelRestore closes a job on every shard that has not finished it. What was applied stays.
 func (c *Client) CancelRestore(ctx context.Context, jobID string) (*RestoreStatus, error) {
-	return c.getRestoreService().CancelRestore(ctx, &tessalyv1.CancelRestoreRequest{JobId: jobID})
+	return c.getRestoreChangeService().CancelRestore(ctx, &tessalyv1.CancelRestoreRequest{JobId: jobID})
 }
 
 func (c *Client) getRestoreService() tessalyv1.RestoreServiceClient {
 	return tessalyv1.NewRestoreServiceClient(c.Connection())
+}
+
+func (c *Client) getRestoreChangeService() tessalyv1.RestoreServiceClient {
+	return tessalyv1.NewRestoreServiceClient(failoverConnection{client: c, hasUnrecordedRejections: true})
 }

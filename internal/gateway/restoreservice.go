@@ -74,6 +74,15 @@ func (s restoreService) authorize(ctx context.Context) (*nodepb.Principal, error
 	return principal, nil
 }
 
+// authorizeChange is authorize that also refuses a delayed attempt.
+func (s restoreService) authorizeChange(ctx context.Context) (*nodepb.Principal, error) {
+	principal, err := s.authorize(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return principal, s.gateway.CheckCallDelay(ctx)
+}
+
 // callShards runs call on the shards in parallel. The error is that of the first shard that did not
 // answer; the responses of the others are returned with it.
 func (s restoreService) callShards(ctx context.Context, shards []*shard, call restoreCall) (shardResponses, error) {
@@ -88,7 +97,7 @@ func (s restoreService) callShards(ctx context.Context, shards []*shard, call re
 }
 
 func (s restoreService) OpenRestore(ctx context.Context, request *tessalyv1.OpenRestoreRequest) (*tessalyv1.RestoreStatus, error) {
-	principal, err := s.authorize(ctx)
+	principal, err := s.authorizeChange(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +201,7 @@ func (s restoreService) ListRestores(ctx context.Context, _ *tessalyv1.ListResto
 }
 
 func (s restoreService) CancelRestore(ctx context.Context, request *tessalyv1.CancelRestoreRequest) (*tessalyv1.RestoreStatus, error) {
-	principal, err := s.authorize(ctx)
+	principal, err := s.authorizeChange(ctx)
 	if err != nil {
 		return nil, err
 	}

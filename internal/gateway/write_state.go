@@ -32,6 +32,9 @@ func (g *Gateway) newWriter() *write.Writer {
 // DrainWriteStreams ends each write stream once its running writes have their replies. It may be called once.
 func (g *Gateway) DrainWriteStreams() { g.writer.DrainStreams() }
 
+// CheckCallDelay is that method of write.Writer.
+func (g *Gateway) CheckCallDelay(ctx context.Context) error { return g.writer.CheckCallDelay(ctx) }
+
 func (r *router) findLeader(shard uint32) (found *routing.Route, leaderFound <-chan struct{}, isCutOff bool) {
 	return r.getShards()[shard].findLeader(r.readClocks())
 }

@@ -129,6 +129,12 @@ func (s *clusterService) changeMembership(
 	if err != nil {
 		return nil, err
 	}
+	// Only a gateway notices that a call without an attempt time has waited through a pause.
+	if s.node.gateway != nil {
+		if err := s.node.gateway.CheckCallDelay(ctx); err != nil {
+			return nil, err
+		}
+	}
 	changed, err := change()
 	if err != nil {
 		return nil, err

@@ -13,6 +13,10 @@ const BootIDMetadataKey = "tessaly-boot-id"
 // WriteCall.attempt_time_unix_nanos gives a streamed one. Its value is decimal.
 const AttemptTimeMetadataKey = "tessaly-attempt-time-unix-nanos"
 
+// RequestIDMetadataKey is the gRPC metadata key, and the HTTP header, that gives a change of the cluster's membership what
+// request_id gives a write.
+const RequestIDMetadataKey = "tessaly-request-id"
+
 // PreferenceHealthService is a service name of the gRPC health check. It is NOT_SERVING while the gateway is slow or has lost
 // contact with the stores, so that a caller who has a choice should use another.
 const PreferenceHealthService = "tessaly.v1.Preferred"

@@ -16,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -35,6 +36,10 @@ func (m *Manager) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest
 	if err := pki.ValidateName("name", request.Name); err != nil {
 		return nil, apierror.New(reasonInvalid, "add node: %v", err)
 	}
+	identity, err := m.identifyRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	report, err := m.ProbeNewNode(ctx, request)
 	if err != nil {
 		return nil, apierror.New(reasonUnavailable, "add node: node %q is unreachable: %v", request.Name, err)
@@ -42,7 +47,7 @@ func (m *Manager) AddNode(ctx context.Context, request *tessalyv1.AddNodeRequest
 	if report.TopologyVersion == 0 {
 		return nil, apierror.New(reasonUnavailable, "add node: node %q has not reached the cluster: list members under [peers] in its configuration", request.Name)
 	}
-	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_AddNode{AddNode: report.Node}})
+	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_AddNode{AddNode: report.Node}, Request: identity})
 }
 
 // ProbeNewNode asks a node that need not be a member to describe itself.
@@ -60,15 +65,24 @@ func (m *Manager) ProbeNewNode(ctx context.Context, request *tessalyv1.AddNodeRe
 
 // DrainNode starts or cancels the move of a store's replicas.
 func (m *Manager) DrainNode(ctx context.Context, request *tessalyv1.DrainNodeRequest) (*nodepb.Topology, error) {
-	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_DrainNode{DrainNode: request}})
+	return m.submitRequest(ctx, request, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_DrainNode{DrainNode: request}})
 }
 
 // RemoveNode removes a member that has no replicas.
 func (m *Manager) RemoveNode(ctx context.Context, request *tessalyv1.RemoveNodeRequest) (*nodepb.Topology, error) {
-	if current := m.options.Topology.Get(); current != nil && findNode(current, request.Name) == nil {
+	// A leader of the previous release would report success.
+	if current := m.options.Topology.Get(); current != nil && !topology.IsUpgraded(current) && findNode(current, request.Name) == nil {
 		return nil, newUnknownNodeError(request.Name)
 	}
-	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_RemoveNode{RemoveNode: request}})
+	return m.submitRequest(ctx, request, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_RemoveNode{RemoveNode: request}})
+}
+
+// submitRequest is submitChange for an operator's call.
+func (m *Manager) submitRequest(ctx context.Context, request proto.Message, change *nodepb.TopologyChange) (committed *nodepb.Topology, err error) {
+	if change.Request, err = m.identifyRequest(ctx, request); err != nil {
+		return nil, err
+	}
+	return m.submitChange(ctx, change)
 }
 
 // submitChange sends a change to the metadata group's leader, through elections if need be.
@@ -121,8 +135,8 @@ func (m *Manager) commitChange(ctx context.Context, change *nodepb.TopologyChang
 		}
 		view := m.buildView()
 		view.backlogs = backlogs
-		next, err := applyChange(view, change)
-		if err != nil || proto.Equal(next, view.topology) {
+		next, err := evaluateChange(view, change, m.options.Monitor.GetMajority().ReadForWrites().Earliest)
+		if next == nil || proto.Equal(next, view.topology) {
 			return next, err
 		}
 		if replica == nil {

@@ -12,7 +12,7 @@ import (
 
 // SetVotersPerZone commits the setting, toward which the controller then resizes the groups.
 func (m *Manager) SetVotersPerZone(ctx context.Context, request *tessalyv1.SetVotersPerZoneRequest) (*nodepb.Topology, error) {
-	return m.submitChange(ctx, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_SetVotersPerZone{SetVotersPerZone: request}})
+	return m.submitRequest(ctx, request, &nodepb.TopologyChange{Change: &nodepb.TopologyChange_SetVotersPerZone{SetVotersPerZone: request}})
 }
 
 func setVotersPerZone(next *nodepb.Topology, votersPerZone uint32) error {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -28,6 +30,15 @@ func CheckWriteDelay(startTime, endTime int64) error {
 		return nil
 	}
 	return fmt.Errorf("delay=%s, expected at most %s", time.Unix(0, endTime).Sub(time.Unix(0, startTime)).Round(time.Millisecond), MaxWriteDelay)
+}
+
+// CheckAttemptTime refuses a call that left its caller too long before its arrival. A zero attemptTime means that the caller gave none.
+func CheckAttemptTime(attemptTime, arrivalTime int64) error {
+	if err := CheckWriteDelay(attemptTime, arrivalTime); err != nil {
+		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED,
+			"the write has attempt_time_unix_nanos=%d and %v; if the caller's clock is slow, repeat the write without an attempt time", attemptTime, err)
+	}
+	return nil
 }
 
 // MaxKnownCommitAge bounds how far a shard has advanced beyond what a gateway knew of it when a write arrived. It is below

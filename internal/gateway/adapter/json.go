@@ -26,9 +26,10 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 	routes := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, strictMarshaler{jsonMarshaler}),
 		runtime.WithMiddlewares(recordPathParameters),
-		// Authorization becomes metadata regardless. Of the other headers, only the attempt time does.
+		// Authorization becomes metadata regardless. Of the other headers, only the attempt time and the request ID do.
 		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
-			return tessalyv1.AttemptTimeMetadataKey, strings.EqualFold(name, tessalyv1.AttemptTimeMetadataKey)
+			key := strings.ToLower(name)
+			return key, key == tessalyv1.AttemptTimeMetadataKey || key == tessalyv1.RequestIDMetadataKey
 		}),
 		// Otherwise a POST with curl's default content type may run the GET method of its path.
 		runtime.WithDisablePathLengthFallback(),

@@ -1,17 +1,14 @@
 package write
 
 import (
+	"cmp"
 	"context"
-	"strconv"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
-	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/requestid"
 )
 
 // commitTimeResolution is how far a shard's entry in shardCommitTimes may be behind, which bounds the rate of copies.
@@ -97,14 +94,18 @@ func (w *Writer) stampWrite(attemptTime int64) writeArrival {
 }
 
 // stampUnaryWrite is stampWrite for the attempt time in a call's metadata.
-func (w *Writer) stampUnaryWrite(ctx context.Context) (arrival writeArrival, err error) {
-	var attemptTime int64
-	if values := metadata.ValueFromIncomingContext(ctx, tessalyv1.AttemptTimeMetadataKey); len(values) > 0 {
-		if attemptTime, err = strconv.ParseInt(values[0], 10, 64); err != nil || len(values) > 1 {
-			return writeArrival{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s must be one decimal integer", tessalyv1.AttemptTimeMetadataKey)
-		}
+func (w *Writer) stampUnaryWrite(ctx context.Context) (writeArrival, error) {
+	attemptTime, err := requestid.ReadAttemptTime(ctx)
+	return w.stampWrite(attemptTime), err
+}
+
+// CheckCallDelay refuses a unary call that may have left its caller too long ago. It is for the changes that are not writes.
+func (w *Writer) CheckCallDelay(ctx context.Context) error {
+	arrival, err := w.stampUnaryWrite(ctx)
+	if err != nil {
+		return err
 	}
-	return w.stampWrite(attemptTime), nil
+	return cmp.Or(registry.CheckAttemptTime(arrival.attemptTime, arrival.clockTime), w.checkConnectionAge(ctx, arrival))
 }
 
 // computeTime returns the arrival time for one shard. After the clocks have stepped back, the commit times are ahead of
@@ -125,9 +126,8 @@ func (a writeArrival) computeTopologyVersion() uint64 {
 // checkAttemptTime refuses a write that left its caller too long before its arrival time for any of its parts.
 func (a writeArrival) checkAttemptTime(parts []*writePart) error {
 	for _, part := range parts {
-		if err := registry.CheckWriteDelay(a.attemptTime, a.computeTime(part.shard.number)); err != nil {
-			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ATTEMPT_EXPIRED,
-				"the write has attempt_time_unix_nanos=%d and %v; if the caller's clock is slow, repeat the write without an attempt time", a.attemptTime, err)
+		if err := registry.CheckAttemptTime(a.attemptTime, a.computeTime(part.shard.number)); err != nil {
+			return err
 		}
 	}
 	return nil
