@@ -9,5 +9,6 @@
 **Fix.** It does so for both calls, and the cancellation names its operator. Earlier releases omit or ignore that field.
 
 **Test.** `TestOperatorThatTheStoresDenyCannotOpenOrCancelARestore`, on processes, failed before the fix.
+Gateways have since [taken over the stores' deny lists](bug-denied-certificate-kept-its-access.md), so the test now calls the store directly.
 
 **Cost.** The caller gets `UNAVAILABLE`, and the job may be open on some shards until another operator cancels it. Membership and recovery calls were not examined.

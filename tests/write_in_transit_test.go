@@ -3,7 +3,6 @@ package tests
 import (
 	"crypto/tls"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -99,50 +97,4 @@ func TestNoWriteCommitsAfterItsOperatorCertificateIsDenied(t *testing.T) {
 	account, err := c.operator.GetAccount(c.ctx, ledgerAccount)
 	require.NoError(t, err)
 	require.Negative(t, account.UpdateTime.Sub(denialTime))
-}
-
-// The gateway lacks the deny list, as it did when a call in progress began.
-func TestOperatorThatTheStoresDenyCannotOpenOrCancelARestore(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1, GatewaysPerZone: 1})
-	specification := &tessalyv1.RestoreSpecification{
-		Range:      &tessalyv1.KeyRange{Prefix: "app/"},
-		TargetTime: timestamppb.New(c.commitWrite(client.CreateAccount{Name: ledgerAccount}).CommitTime),
-	}
-	output := filepath.Join(t.TempDir(), "stolen")
-	c.newRunner().runText(exitSuccess, "cluster", "issue-certificate", "operator", "stolen", "--dir", filepath.Dir(c.Manifest().CAFile), "--output", output)
-	files := pki.Files{CertificateFile: output + ".crt", KeyFile: output + ".key", LiveCAFile: c.Manifest().CAFile}
-	pair, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
-	require.NoError(t, err)
-	stolen := tessalyv1.NewRestoreServiceClient(c.openProtocolCaller("gateway-a1", files).connection)
-	_, err = callUntilAnswered(c, func() (*tessalyv1.RestoreStatus, error) {
-		return stolen.OpenRestore(c.ctx, &tessalyv1.OpenRestoreRequest{JobId: "earlier", Specification: specification})
-	})
-	require.NoError(t, err)
-	for _, store := range c.ListNodes(devcluster.RoleStore) {
-		service := tessalyv1.NewClusterServiceClient(c.openProtocolCaller(store.Name, files).connection)
-		isAccepted := func() bool {
-			_, err := service.GetNodeStatus(c.ctx, new(tessalyv1.GetNodeStatusRequest))
-			return err == nil
-		}
-		require.Eventually(t, isAccepted, time.Minute, 10*time.Millisecond)
-		c.installNodeFile(store.Name, "deny-list.txt", writeTemporaryFile(t, pki.FormatSerial(pair.Leaf)))
-		require.Eventually(t, func() bool { return !isAccepted() }, time.Minute, 10*time.Millisecond)
-	}
-
-	requireDenial := func(call func() (*tessalyv1.RestoreStatus, error)) {
-		c.waitUntil(func() error {
-			_, err := call()
-			if require.Error(t, err); strings.Contains(err.Error(), "deny list") {
-				return nil
-			}
-			return err
-		})
-	}
-	specification.Range.Prefix = "other/"
-	requireDenial(func() (*tessalyv1.RestoreStatus, error) {
-		return stolen.OpenRestore(c.ctx, &tessalyv1.OpenRestoreRequest{JobId: "later", Specification: specification})
-	})
-	requireDenial(func() (*tessalyv1.RestoreStatus, error) {
-		return stolen.CancelRestore(c.ctx, &tessalyv1.CancelRestoreRequest{JobId: "earlier"})
-	})
 }

@@ -192,6 +192,7 @@ func (n *node) connectPeers() error {
 		Name: n.self.Name, Zone: n.self.Zone, ConfiguredPeers: slices.Collect(maps.Keys(addresses)),
 		Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger,
 		RuntimeDirectory: n.config.RuntimeDirectory, DataDirectory: n.config.DataDirectory,
+		Credentials:    n.credentials,
 		NeedsPositions: func() bool { return n.store != nil && n.store.HasColdStartWait() },
 	})
 	return nil

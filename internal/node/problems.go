@@ -56,6 +56,11 @@ func (n *node) listProblems() (problems []string) {
 	if n.credentials.Status().ReloadFailed {
 		problems = append(problems, "the TLS files are invalid, so the previous ones are in effect and a restart would fail; see the node's log")
 	}
+	// A gateway always has the stores' entries, but a store must keep them in effect while the others are down.
+	if missing := n.credentials.ListMissingDenyEntries(); len(missing) > 0 && (n.store != nil || n.config.TLS.DenyListFile != "") {
+		problems = append(problems, fmt.Sprintf("tls.deny_list_file=%q lacks %d entries of other nodes, such as %s; copy the deny list to this node",
+			n.config.TLS.DenyListFile, len(missing), missing[0]))
+	}
 	if bounds := n.monitor.GetMajority().Read(); bounds.Earliest != bounds.Latest {
 		problems = append(problems, "the zones' clocks do not establish the time, so checks of tokens that expire between their times are refused")
 	} else if n.monitor.GetMajority().MeasureOffset().Abs() > clock.MaxSkew {

@@ -35,8 +35,10 @@ type ProbeRequest struct {
 	DescribePositions bool `protobuf:"varint,50,opt,name=describe_positions,json=describePositions,proto3" json:"describe_positions,omitempty"`
 	// Those that are not provisional.
 	Contradictions []*Contradiction `protobuf:"bytes,10,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The hash of the last DenyList that the caller has from this node, or zero.
+	DenyListHash  uint64 `protobuf:"fixed64,70,opt,name=deny_list_hash,json=denyListHash,proto3" json:"deny_list_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -104,6 +106,66 @@ func (x *ProbeRequest) GetContradictions() []*Contradiction {
 	return nil
 }
 
+func (x *ProbeRequest) GetDenyListHash() uint64 {
+	if x != nil {
+		return x.DenyListHash
+	}
+	return 0
+}
+
+// DenyList is a pki.SharedDenyList.
+type DenyList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Entries       []string               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DenyList) Reset() {
+	*x = DenyList{}
+	mi := &file_internal_nodepb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DenyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DenyList) ProtoMessage() {}
+
+func (x *DenyList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DenyList.ProtoReflect.Descriptor instead.
+func (*DenyList) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DenyList) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *DenyList) GetEntries() []string {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node as its configuration and data directory describe it.
@@ -111,6 +173,8 @@ type ProbeResponse struct {
 	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Set if it is newer than the caller's.
 	Topology *Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Set if it differs from the caller's.
+	DenyList *DenyList `protobuf:"bytes,70,opt,name=deny_list,json=denyList,proto3" json:"deny_list,omitempty"`
 	// Unix nanoseconds.
 	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The sorted names of the node and its configured peers. Set only before the bootstrap.
@@ -148,7 +212,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[1]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +224,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[1]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +237,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProbeResponse) GetNode() *Node {
@@ -193,6 +257,13 @@ func (x *ProbeResponse) GetTopologyVersion() uint64 {
 func (x *ProbeResponse) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetDenyList() *DenyList {
+	if x != nil {
+		return x.DenyList
 	}
 	return nil
 }
@@ -329,7 +400,7 @@ type ComparedShards struct {
 
 func (x *ComparedShards) Reset() {
 	*x = ComparedShards{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +412,7 @@ func (x *ComparedShards) String() string {
 func (*ComparedShards) ProtoMessage() {}
 
 func (x *ComparedShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[2]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +425,7 @@ func (x *ComparedShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedShards.ProtoReflect.Descriptor instead.
 func (*ComparedShards) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ComparedShards) GetIncarnation() uint64 {
@@ -390,7 +461,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +473,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[3]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +486,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreSpace) GetSpareBytes() int64 {
@@ -447,7 +518,7 @@ type ArchiveBacklog struct {
 
 func (x *ArchiveBacklog) Reset() {
 	*x = ArchiveBacklog{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +530,7 @@ func (x *ArchiveBacklog) String() string {
 func (*ArchiveBacklog) ProtoMessage() {}
 
 func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[4]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +543,7 @@ func (x *ArchiveBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBacklog.ProtoReflect.Descriptor instead.
 func (*ArchiveBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveBacklog) GetHasEntries() bool {
@@ -520,7 +591,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +603,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[5]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +616,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -601,7 +672,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +684,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[6]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +697,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -733,7 +804,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +816,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_membership_proto_msgTypes[7]
+	mi := &file_internal_nodepb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +829,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MetadataEntry) GetTopology() *Topology {
@@ -772,18 +843,23 @@ var File_internal_nodepb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/nodepb/backlog.proto\x1a\x1capi/tessaly/v1/cluster.proto\x1a\"internal/core/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\x84\x02\n" +
+	" internal/nodepb/membership.proto\x12\x0ftessaly.node.v1\x1a\x1dinternal/nodepb/backlog.proto\x1a\x1capi/tessaly/v1/cluster.proto\x1a\"internal/core/logentry/entry.proto\x1a\x1einternal/nodepb/topology.proto\"\xaa\x02\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11describe_backlogs\x18\x02 \x01(\bR\x10describeBacklogs\x12%\n" +
 	"\x0edescribe_space\x18( \x01(\bR\rdescribeSpace\x12-\n" +
 	"\x12describe_positions\x182 \x01(\bR\x11describePositions\x12F\n" +
 	"\x0econtradictions\x18\n" +
-	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\"\xa7\b\n" +
+	" \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12$\n" +
+	"\x0edeny_list_hash\x18F \x01(\x06R\fdenyListHash\"8\n" +
+	"\bDenyList\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\tR\aentries\"\xdf\b\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
-	"\btopology\x18\x03 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x12\x1b\n" +
+	"\btopology\x18\x03 \x01(\v2\x19.tessaly.node.v1.TopologyR\btopology\x126\n" +
+	"\tdeny_list\x18F \x01(\v2\x19.tessaly.node.v1.DenyListR\bdenyList\x12\x1b\n" +
 	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12-\n" +
 	"\x12configured_members\x18\x05 \x03(\tR\x11configuredMembers\x12'\n" +
 	"\x0faccepts_leaders\x18\x06 \x01(\bR\x0eacceptsLeaders\x128\n" +
@@ -870,65 +946,67 @@ func file_internal_nodepb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_membership_proto_rawDescData
 }
 
-var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_nodepb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*ProbeRequest)(nil),               // 0: tessaly.node.v1.ProbeRequest
-	(*ProbeResponse)(nil),              // 1: tessaly.node.v1.ProbeResponse
-	(*ComparedShards)(nil),             // 2: tessaly.node.v1.ComparedShards
-	(*StoreSpace)(nil),                 // 3: tessaly.node.v1.StoreSpace
-	(*ArchiveBacklog)(nil),             // 4: tessaly.node.v1.ArchiveBacklog
-	(*LedGroup)(nil),                   // 5: tessaly.node.v1.LedGroup
-	(*TopologyChange)(nil),             // 6: tessaly.node.v1.TopologyChange
-	(*MetadataEntry)(nil),              // 7: tessaly.node.v1.MetadataEntry
-	nil,                                // 8: tessaly.node.v1.ProbeResponse.BacklogsEntry
-	nil,                                // 9: tessaly.node.v1.ComparedShards.PositionsEntry
-	nil,                                // 10: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	(*Contradiction)(nil),              // 11: tessaly.node.v1.Contradiction
-	(*Node)(nil),                       // 12: tessaly.node.v1.Node
-	(*Topology)(nil),                   // 13: tessaly.node.v1.Topology
-	(*BacklogReport)(nil),              // 14: tessaly.node.v1.BacklogReport
-	(*v1.DrainNodeRequest)(nil),        // 15: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),       // 16: tessaly.v1.RemoveNodeRequest
-	(*v1.SetVotersPerZoneRequest)(nil), // 17: tessaly.v1.SetVotersPerZoneRequest
-	(*ChangeRequest)(nil),              // 18: tessaly.node.v1.ChangeRequest
-	(*logentry.Position)(nil),          // 19: tessaly.logentry.v1.Position
-	(*v1.GetNodeStatusRequest)(nil),    // 20: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),              // 21: tessaly.v1.NodeStatus
+	(*DenyList)(nil),                   // 1: tessaly.node.v1.DenyList
+	(*ProbeResponse)(nil),              // 2: tessaly.node.v1.ProbeResponse
+	(*ComparedShards)(nil),             // 3: tessaly.node.v1.ComparedShards
+	(*StoreSpace)(nil),                 // 4: tessaly.node.v1.StoreSpace
+	(*ArchiveBacklog)(nil),             // 5: tessaly.node.v1.ArchiveBacklog
+	(*LedGroup)(nil),                   // 6: tessaly.node.v1.LedGroup
+	(*TopologyChange)(nil),             // 7: tessaly.node.v1.TopologyChange
+	(*MetadataEntry)(nil),              // 8: tessaly.node.v1.MetadataEntry
+	nil,                                // 9: tessaly.node.v1.ProbeResponse.BacklogsEntry
+	nil,                                // 10: tessaly.node.v1.ComparedShards.PositionsEntry
+	nil,                                // 11: tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	(*Contradiction)(nil),              // 12: tessaly.node.v1.Contradiction
+	(*Node)(nil),                       // 13: tessaly.node.v1.Node
+	(*Topology)(nil),                   // 14: tessaly.node.v1.Topology
+	(*BacklogReport)(nil),              // 15: tessaly.node.v1.BacklogReport
+	(*v1.DrainNodeRequest)(nil),        // 16: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),       // 17: tessaly.v1.RemoveNodeRequest
+	(*v1.SetVotersPerZoneRequest)(nil), // 18: tessaly.v1.SetVotersPerZoneRequest
+	(*ChangeRequest)(nil),              // 19: tessaly.node.v1.ChangeRequest
+	(*logentry.Position)(nil),          // 20: tessaly.logentry.v1.Position
+	(*v1.GetNodeStatusRequest)(nil),    // 21: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 22: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
-	11, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
-	12, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
-	13, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
-	5,  // 3: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
-	8,  // 4: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
-	3,  // 5: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
-	14, // 6: tessaly.node.v1.ProbeResponse.backlog_report:type_name -> tessaly.node.v1.BacklogReport
-	11, // 7: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
-	2,  // 8: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
-	9,  // 9: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
-	10, // 10: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	12, // 11: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	12, // 12: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	15, // 13: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	16, // 14: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	17, // 15: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
-	18, // 16: tessaly.node.v1.TopologyChange.request:type_name -> tessaly.node.v1.ChangeRequest
-	13, // 17: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	4,  // 18: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	19, // 19: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 20: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	13, // 21: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	6,  // 22: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	20, // 23: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	1,  // 24: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	13, // 25: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	13, // 26: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	21, // 27: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
+	13, // 1: tessaly.node.v1.ProbeResponse.node:type_name -> tessaly.node.v1.Node
+	14, // 2: tessaly.node.v1.ProbeResponse.topology:type_name -> tessaly.node.v1.Topology
+	1,  // 3: tessaly.node.v1.ProbeResponse.deny_list:type_name -> tessaly.node.v1.DenyList
+	6,  // 4: tessaly.node.v1.ProbeResponse.led_groups:type_name -> tessaly.node.v1.LedGroup
+	9,  // 5: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
+	4,  // 6: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
+	15, // 7: tessaly.node.v1.ProbeResponse.backlog_report:type_name -> tessaly.node.v1.BacklogReport
+	12, // 8: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	3,  // 9: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
+	10, // 10: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
+	11, // 11: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	13, // 12: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	13, // 13: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	16, // 14: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	17, // 15: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	18, // 16: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
+	19, // 17: tessaly.node.v1.TopologyChange.request:type_name -> tessaly.node.v1.ChangeRequest
+	14, // 18: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	5,  // 19: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	20, // 20: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 21: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	14, // 22: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	7,  // 23: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	21, // 24: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	2,  // 25: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	14, // 26: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	14, // 27: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	22, // 28: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }
@@ -938,7 +1016,7 @@ func file_internal_nodepb_membership_proto_init() {
 	}
 	file_internal_nodepb_backlog_proto_init()
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_membership_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_nodepb_membership_proto_msgTypes[7].OneofWrappers = []any{
 		(*TopologyChange_AddNode)(nil),
 		(*TopologyChange_UpdateNode)(nil),
 		(*TopologyChange_DrainNode)(nil),
@@ -951,7 +1029,7 @@ func file_internal_nodepb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_membership_proto_rawDesc), len(file_internal_nodepb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

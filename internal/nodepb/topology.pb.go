@@ -40,6 +40,8 @@ type Topology struct {
 	LostStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// How many voters each group should have in each of its three zones. Zero means one.
 	VotersPerZone uint32 `protobuf:"varint,20,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
+	// The sorted names of the former members with node certificates. Other nodes refuse them until they are added again.
+	RemovedNodeNames []string `protobuf:"bytes,70,rep,name=removed_node_names,json=removedNodeNames,proto3" json:"removed_node_names,omitempty"`
 	// The results of the operators' requests within registry.RequestRetention, oldest first.
 	RecentChanges []*ChangeResult `protobuf:"bytes,60,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -144,6 +146,13 @@ func (x *Topology) GetVotersPerZone() uint32 {
 		return x.VotersPerZone
 	}
 	return 0
+}
+
+func (x *Topology) GetRemovedNodeNames() []string {
+	if x != nil {
+		return x.RemovedNodeNames
+	}
+	return nil
 }
 
 func (x *Topology) GetRecentChanges() []*ChangeResult {
@@ -705,7 +714,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xe4\x04\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\x92\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -718,7 +727,8 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12Y\n" +
 	"\x10former_addresses\x18\f \x03(\v2..tessaly.node.v1.Topology.FormerAddressesEntryR\x0fformerAddresses\x12$\n" +
 	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x12&\n" +
-	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12D\n" +
+	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12,\n" +
+	"\x12removed_node_names\x18F \x03(\tR\x10removedNodeNames\x12D\n" +
 	"\x0erecent_changes\x18< \x03(\v2\x1d.tessaly.node.v1.ChangeResultR\rrecentChanges\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

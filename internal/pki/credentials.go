@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,9 @@ type Credentials struct {
 	// reloadMutex also guards servedAddresses.
 	reloadMutex     sync.Mutex
 	servedAddresses []string
+	// peerMutex guards peerDenyLists, and is taken before reloadMutex.
+	peerMutex     sync.Mutex
+	peerDenyLists map[string]SharedDenyList
 	// reloadFailed reports whether the last Reload kept the previous files.
 	reloadFailed atomic.Bool
 	// connections is the set of open *trackedConnection values.
@@ -38,7 +42,7 @@ type Credentials struct {
 
 // Load reads and parses the files.
 func Load(files Files) (*Credentials, error) {
-	c := &Credentials{files: files}
+	c := &Credentials{files: files, peerDenyLists: map[string]SharedDenyList{}}
 	if _, err := c.Reload(); err != nil {
 		return nil, err
 	}
@@ -80,6 +84,9 @@ func (c *Credentials) Reload() (changed bool, err error) {
 	defer func() { c.reloadFailed.Store(err != nil) }()
 
 	contents, err := c.files.read()
+	if previous := c.current.Load(); previous != nil {
+		contents.peerDenyList = previous.contents.peerDenyList
+	}
 	if err != nil {
 		err = fmt.Errorf("load TLS files: %w", err)
 	} else if changed, err = c.adoptContents(contents); err == nil {
@@ -96,7 +103,7 @@ func (t *trust) addDenyEntries(denyList string) fileContents {
 	entries, _ := parseDenyList([]byte(denyList)) // Reload reports an invalid line.
 	lines := []string{t.contents.denyList}
 	for entry := range entries {
-		if !t.denied[entry] {
+		if _, isOwn := slices.BinarySearch(t.ownDenyList.Entries, entry); !isOwn {
 			lines = append(lines, entry)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type Files struct {
 // fileContents holds the content of each of the Files.
 type fileContents struct {
 	certificate, key, liveCA, vaultCA, denyList string
+	// peerDenyList has the entries of SetPeerDenyList.
+	peerDenyList string
 }
 
 func (f Files) read() (fileContents, error) {
@@ -41,7 +44,10 @@ func (f Files) read() (fileContents, error) {
 		errs = append(errs, err)
 		return string(data)
 	}
-	contents := fileContents{readFile(f.CertificateFile), readFile(f.KeyFile), readFile(f.LiveCAFile), readFile(f.VaultCAFile), readFile(f.DenyListFile)}
+	contents := fileContents{
+		certificate: readFile(f.CertificateFile), key: readFile(f.KeyFile),
+		liveCA: readFile(f.LiveCAFile), vaultCA: readFile(f.VaultCAFile), denyList: readFile(f.DenyListFile),
+	}
 	return contents, errors.Join(errs...)
 }
 
@@ -55,7 +61,9 @@ type trust struct {
 	chain       []*x509.Certificate
 	identity    Identity
 	authorities map[Domain][]*x509.Certificate
+	// denied has the entries of ownDenyList and those of the peers.
 	denied      denyList
+	ownDenyList SharedDenyList
 
 	verifiedMutex sync.RWMutex
 	// verified is keyed by the DER encoding of a leaf certificate.
@@ -87,6 +95,9 @@ func parseTrust(files Files, contents fileContents) (*trust, error) {
 	if t.denied, err = parseDenyList([]byte(contents.denyList)); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", files.DenyListFile, err)
 	}
+	t.ownDenyList = newSharedDenyList(t.denied)
+	peerEntries, _ := parseDenyList([]byte(contents.peerDenyList)) // An entry of a later release must not void the others.
+	maps.Copy(t.denied, peerEntries)
 	if files.CertificateFile == "" && files.KeyFile == "" {
 		return t, nil
 	}

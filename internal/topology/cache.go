@@ -4,6 +4,7 @@ package topology
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -118,6 +119,12 @@ func (c *Cache) Wait(ctx context.Context) (*nodepb.Topology, error) {
 func (c *Cache) IsRestricted(name string) bool {
 	member, _ := c.NodeByName(name)
 	return member.GetRestricted()
+}
+
+// IsRemoved reports whether an operator has removed the member with this name and a node certificate, and has not added it again.
+func (c *Cache) IsRemoved(name string) bool {
+	current := c.current.Load()
+	return (current.byName[name] == nil || current.byName[name].Restricted) && slices.Contains(current.topology.GetRemovedNodeNames(), name)
 }
 
 // NodeByName returns the node with the given name.

@@ -127,7 +127,7 @@ func (n *NodeServer) runDirectHandler(call *directServerStream) error {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	if n.members != nil {
-		go n.watchFormatLevel(call.stream, caller)
+		go n.watchCaller(call.stream, caller, method)
 	}
 	call.stream.enableSharing(n.multiplexer, caller)
 	return handler(call)

@@ -92,18 +92,3 @@ func (n *NodeServer) checkCallerFormatLevel(ctx context.Context, caller pki.Iden
 	}
 	return checkPeerFormatLevel(members, caller.Name, GetPeerFormatLevel(ctx))
 }
-
-// watchFormatLevel ends stream when the required level rises above its caller's, as after the removal of the last old member.
-func (n *NodeServer) watchFormatLevel(stream *directStream, caller pki.Identity) {
-	for {
-		_, replaced := n.members.Watch()
-		if err := n.checkCallerFormatLevel(stream.ctx, caller); err != nil {
-			stream.cancel(err)
-		}
-		select {
-		case <-replaced:
-		case <-stream.ctx.Done():
-			return
-		}
-	}
-}

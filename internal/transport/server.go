@@ -71,7 +71,7 @@ func NewNodeServer(credentials *pki.Credentials) *NodeServer {
 			if err := server.authorizeCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
-			return handler(service, stream)
+			return handler(service, &watchedServerStream{ServerStream: stream, server: server, method: info.FullMethod})
 		}))
 	server.server = grpc.NewServer(options...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
@@ -110,7 +110,7 @@ func (n *NodeServer) authorizeCall(ctx context.Context, fullMethod string) error
 	if versions := metadata.ValueFromIncomingContext(ctx, wireVersionHeader); len(versions) != 1 || versions[0] != wireVersion {
 		return status.Errorf(codes.FailedPrecondition, "wire_version=%q, expected %q", strings.Join(versions, ","), wireVersion)
 	}
-	return n.checkCallerFormatLevel(ctx, identity)
+	return n.checkCaller(ctx, identity, fullMethod)
 }
 
 func isServiceAllowed(role pki.Role, service string) bool {

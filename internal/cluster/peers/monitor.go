@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/topology"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -28,7 +29,7 @@ type Dialer interface {
 	DialNode(name string, lane transport.Lane) (grpc.ClientConnInterface, error)
 }
 
-// Options configures a Monitor. Every field but the directories and NeedsPositions is required.
+// Options configures a Monitor. Every field but the directories, Credentials and NeedsPositions is required.
 type Options struct {
 	// Name and Zone are this node's.
 	Name, Zone string
@@ -40,6 +41,8 @@ type Options struct {
 	Logger          *slog.Logger
 	// RuntimeDirectory and DataDirectory keep the agreed time across a restart.
 	RuntimeDirectory, DataDirectory string
+	// Credentials get the peers' deny lists.
+	Credentials *pki.Credentials
 	// NeedsPositions returns ProbeRequest.DescribePositions.
 	NeedsPositions func() bool
 }
@@ -160,6 +163,12 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 		report, err := m.Probe(ctx, name)
 		// The provisional evidence of an unreachable store ends, since the vault reports it to the others too.
 		_ = m.options.Topology.RecordContradictions(name, report.GetContradictions()) // The next probe repeats a failed write.
+		if err == nil {
+			// A gateway answers nothing before it knows the time, so this precedes recordProbe.
+			m.recordDenyList(name, report.DenyList)
+		} else if m.isSilentAlone(name) {
+			m.recordDenyList(name, new(nodepb.DenyList))
+		}
 		if ctx.Err() == nil {
 			m.recordProbe(name, sent, sentOrigin, report, err)
 		}
@@ -173,6 +182,7 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 		}
 	}
 	_ = m.options.Topology.RecordContradictions(name, nil) // It adds nothing to write.
+	m.recordDenyList(name, new(nodepb.DenyList))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.peers, name)
@@ -183,6 +193,9 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if name != m.options.Name && m.options.Topology.IsRestricted(name) {
 		return nil, fmt.Errorf("node %q has a gateway certificate, so its topology and clock do not count", name)
 	}
+	if name != m.options.Name && m.options.Topology.IsRemoved(name) {
+		return nil, fmt.Errorf("node %q was removed from the cluster; delete it from [peers]", name)
+	}
 	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
 	if err != nil {
 		return nil, err
@@ -191,6 +204,9 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	defer cancel()
 	request := &nodepb.ProbeRequest{TopologyVersion: m.options.Topology.Get().GetVersion(), Contradictions: m.options.Topology.ListFinalContradictions()}
 	request.DescribePositions = m.options.NeedsPositions != nil && m.options.NeedsPositions()
+	if m.options.Credentials != nil {
+		request.DenyListHash = m.options.Credentials.GetPeerDenyListHash(name)
+	}
 	report, err := nodepb.NewMembershipServiceClient(connection).Probe(ctx, request)
 	if err != nil {
 		return nil, err

@@ -14,14 +14,19 @@ type membershipService struct {
 	manager *Manager
 }
 
-func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeRequest) (*nodepb.ProbeResponse, error) {
+func (s *membershipService) Probe(ctx context.Context, request *nodepb.ProbeRequest) (*nodepb.ProbeResponse, error) {
 	options := &s.manager.options
-	_ = options.Topology.RecordContradictions("", request.Contradictions) // The next probe repeats a failed write.
+	if len(request.Contradictions) > 0 && !s.isCallerRemoved(ctx) {
+		_ = options.Topology.RecordContradictions("", request.Contradictions) // The next probe repeats a failed write.
+	}
 	// In this order, a response that omits evidence because of a new epoch has that epoch.
 	contradictions := options.Topology.ListReportableContradictions()
 	current := options.Topology.Get()
 	response := &nodepb.ProbeResponse{Node: options.Self, TopologyVersion: current.GetVersion()}
 	options.Monitor.DescribeClocks(response)
+	if own := options.Credentials.GetOwnDenyList(); own.Hash != request.DenyListHash {
+		response.DenyList = &nodepb.DenyList{Hash: own.Hash, Entries: own.Entries}
+	}
 	if current == nil {
 		response.ConfiguredMembers = options.ConfiguredMembers
 		return response, nil
@@ -59,6 +64,11 @@ func (s *membershipService) Probe(_ context.Context, request *nodepb.ProbeReques
 		response.Backlogs, response.DescribesBacklogs = options.DescribeBacklogs(), true
 	}
 	return response, nil
+}
+
+func (s *membershipService) isCallerRemoved(ctx context.Context) bool {
+	caller, _ := s.manager.options.Credentials.IdentifyCaller(ctx) // The server has authenticated it.
+	return caller.Role == pki.RoleNode && s.manager.options.Topology.IsRemoved(caller.Name)
 }
 
 func (s *membershipService) ProposeBootstrap(ctx context.Context, proposed *nodepb.Topology) (*nodepb.Topology, error) {
