@@ -3,8 +3,6 @@ package tests
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -103,25 +101,25 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 		return expectTrue(isListed && len(tokens) == 1, "tokens=%v", tokens)
 	})
 
-	require.NoError(t, c.KillNodes("a1", "b1", "c1"))
+	require.NoError(t, c.StopNodes("a1", "b1", "c1"))
 	c.startNodes("a1", "b1", "c1")
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	waitForUses("used", "used", "unused")
 
-	// A store dates its tracking back by 10 s. The last search starts 2 s after the token's creation, and 4 s before that date.
-	c.waitUntil(func() error {
-		return expectTrue(time.Since(unused.CommitTime) > 17*time.Second, "the token is too new")
-	})
-	for _, name := range []string{"a1", "b1"} {
-		require.NoError(t, c.StopNodes(name))
-		require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "last-use")))
-		c.startNodes(name)
-		require.NoError(t, c.WaitUntilReady(c.ctx))
-	}
+	// The crash may have lost a use.
+	require.NoError(t, c.KillNodes("a1"))
+	c.startNodes("a1")
+	require.NoError(t, c.WaitUntilReady(c.ctx))
 	waitForUses("used", "used", "unknown")
+	c.createAccountWithToken("later")
+	c.waitUntil(func() error {
+		later := c.commitWrite(client.IssueToken{Account: "later"})
+		actual := runner.listTokens("later")[later.TokenID].LastUse
+		return expectTrue(actual == "unused", "last_use=%s of a token from after the crash", actual)
+	})
 	page, err := callUntilAnswered(c, func() (*tessalyv1.ListTokensResponse, error) {
 		return tessalyv1.NewRegistryServiceClient(c.dialGateway("c1")).SearchTokens(c.ctx,
-			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Since(unused.CommitTime) - 2*time.Second)})
+			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Hour)})
 	})
 	require.NoError(t, err)
 	require.Empty(t, page.GetTokens())

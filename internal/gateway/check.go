@@ -98,7 +98,7 @@ func (c *check) Read() freshness.Dependencies {
 	if c.response.GetResult() != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return dependencies
 	}
-	c.gateway.uses.Record(&c.id)
+	c.gateway.uses.Record(&c.id, c.arrivalTime.Earliest)
 	// Without an access, the token is the caller's own, and the response is not sent.
 	if c.access != nil {
 		text := c.id.EncodeText()

@@ -45,7 +45,7 @@ type Dialer interface {
 
 // Options configures a Gateway. Every field but the switches is required.
 type Options struct {
-	Zone        string
+	Name, Zone  string
 	Topology    *topology.Cache
 	Dialer      Dialer
 	Clock       *clock.Clock
@@ -55,6 +55,8 @@ type Options struct {
 	Checkpoints checkpoint.Directory
 	// IssuerKeyDirectory has the keys of federation rules' issuers across restarts.
 	IssuerKeyDirectory string
+	// UnreportedUsesFile is lastuse.TrackerOptions.StateFile.
+	UnreportedUsesFile string
 	// MajorityTime decides expiry.
 	MajorityTime *clock.Majority
 	// LocalStore is nil if the process has no store.
@@ -167,7 +169,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	loaders.Go(func() { g.prober.run(ctx) })
 	loaders.Go(func() { g.workloads.Run(ctx) })
 	loaders.Go(func() { g.runUsageReports(ctx) })
-	loaders.Go(func() { g.uses.Run(ctx) })
+	// The tracker's last report must follow the last check.
+	usesContext, stopUses := context.WithCancel(sessionContext)
+	sessions.Go(func() { g.uses.Run(usesContext) })
 	loaders.Go(func() { g.runEviction(ctx) })
 	loader := &snapshotLoader{router: &g.router, slots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), loadCount: g.metrics.snapshotLoads}
 	for _, loaded := range shards {
@@ -182,6 +186,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.health.Shutdown()
 	loaders.Wait()
 	close(g.stopped)
+	stopUses()
 	defer time.AfterFunc(leaseReturnTimeout, cancelSessions).Stop()
 	sessions.Wait()
 	return nil

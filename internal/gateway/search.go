@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -32,8 +33,8 @@ const (
 
 func (g *Gateway) newUseTracker() *lastuse.Tracker {
 	return lastuse.NewTracker(lastuse.TrackerOptions{
-		Topology: g.options.Topology,
-		ReadTime: func() time.Time { return time.Unix(0, g.options.MajorityTime.Read().Earliest) },
+		Name: g.options.Name, StateFile: g.options.UnreportedUsesFile, FS: vfs.Default, Logger: g.options.Logger, Topology: g.options.Topology,
+		ReadTime: func() time.Time { return time.Unix(0, g.options.MajorityTime.Read().Latest) },
 		DialStore: func(storeID uint64) (nodepb.LastUseServiceClient, error) {
 			connection, err := g.options.Dialer.DialStore(storeID, transport.LaneBulk)
 			return nodepb.NewLastUseServiceClient(connection), err

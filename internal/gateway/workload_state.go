@@ -111,7 +111,9 @@ func (s workloadState) Write(ctx context.Context, principal *nodepb.Principal, o
 	return result, err
 }
 
-func (s workloadState) RecordUse(id token.ID) { s.gateway.uses.Record(&id) }
+func (s workloadState) RecordUse(id token.ID) {
+	s.gateway.uses.Record(&id, s.gateway.options.MajorityTime.Read().Earliest)
+}
 
 func (s workloadState) ReadTime() time.Time {
 	return time.Unix(0, s.gateway.options.MajorityTime.ReadForWrites().Earliest)

@@ -1,5 +1,6 @@
 // Package lastuse tracks when each token was last used. Gateways collect the uses, and report them to every replica's store.
-// The data is outside Raft, the vault and restores, and decides no validity, so a failure here only makes it unknown.
+// The data is outside Raft, the vault and restores, and decides no validity, so a failure here only makes it unknown:
+// whatever may have lost a use moves the start of the tracking. See journal/bug-used-token-was-listed-as-unused.md.
 package lastuse
 
 import (

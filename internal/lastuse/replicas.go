@@ -1,9 +1,9 @@
 package lastuse
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -33,7 +33,9 @@ func (t *Tracker) ReadUses(ctx context.Context, ids []token.ID) []Use {
 		shard := ids[index].Slot().Shard(current.GetShardCount())
 		records[shard], indexes[shard] = newRecord(&ids[index], 0).appendTo(records[shard]), append(indexes[shard], index)
 	}
-	for shard, answers := range t.callReplicas(ctx, current, records, nodepb.LastUseServiceClient.ReadUses) {
+	// A further answer can only add a use, or date the tracking back.
+	isNeverEnough := func(map[uint32][]*nodepb.ShardUses) bool { return false }
+	for shard, answers := range t.callReplicas(ctx, current, &nodepb.UsesRequest{Records: records}, nodepb.LastUseServiceClient.ReadUses, isNeverEnough) {
 		trackedSince := findTrackingStart(answers, countMajority(current, shard))
 		for position, index := range indexes[shard] {
 			var lastTime uint32
@@ -42,7 +44,7 @@ func (t *Tracker) ReadUses(ctx context.Context, ids []token.ID) []Use {
 					lastTime = max(lastTime, answer.GetUseTimes()[position])
 				}
 			}
-			uses[index] = Use{LastTime: convertSeconds(lastTime), TrackedSince: convertSeconds(trackedSince)}
+			uses[index] = Use{LastTime: convertSeconds(lastTime), TrackedSince: trackedSince}
 		}
 	}
 	return uses
@@ -50,16 +52,16 @@ func (t *Tracker) ReadUses(ctx context.Context, ids []token.ID) []Use {
 
 // findTrackingStart returns the time from which a majority has tracked the shard, or zero. A majority took each report, so one
 // of these replicas has it.
-func findTrackingStart(answers []*nodepb.ShardUses, majorityCount int) uint32 {
+func findTrackingStart(answers []*nodepb.ShardUses, majorityCount int) time.Time {
 	if len(answers) < majorityCount {
-		return 0
+		return time.Time{}
 	}
-	startTimes := make([]uint32, len(answers))
+	startTimes := make([]int64, len(answers))
 	for index, answer := range answers {
-		startTimes[index] = answer.GetStartTime()
+		startTimes[index] = cmp.Or(answer.GetStartTime(), int64(answer.GetStartSecond())*int64(time.Second))
 	}
 	slices.Sort(startTimes)
-	return startTimes[majorityCount-1]
+	return time.Unix(0, startTimes[majorityCount-1])
 }
 
 func convertSeconds(unixSeconds uint32) time.Time {
@@ -75,36 +77,40 @@ func countMajority(current *nodepb.Topology, shard uint32) int {
 
 type usesMethod func(nodepb.LastUseServiceClient, context.Context, *nodepb.UsesRequest, ...grpc.CallOption) (*nodepb.UsesResponse, error)
 
-// callReplicas sends each store one request with the records of its shards, and returns the answers by shard.
-func (t *Tracker) callReplicas(ctx context.Context, current *nodepb.Topology, records map[uint32][]byte, method usesMethod) map[uint32][]*nodepb.ShardUses {
-	requests := map[uint64]*nodepb.UsesRequest{}
-	for shard, encoded := range records {
+// callReplicas sends each store the part of request that concerns its shards, and returns the answers by shard. It returns once
+// isEnough accepts those. The other calls continue for up to callTimeout.
+func (t *Tracker) callReplicas(
+	ctx context.Context, current *nodepb.Topology, request *nodepb.UsesRequest, method usesMethod, isEnough func(map[uint32][]*nodepb.ShardUses) bool,
+) map[uint32][]*nodepb.ShardUses {
+	parts := map[uint64]*nodepb.UsesRequest{}
+	for shard, encoded := range request.Records {
 		for _, storeID := range current.GetShards()[shard].GetStoreIds() {
-			if requests[storeID] == nil {
-				requests[storeID] = &nodepb.UsesRequest{Records: map[uint32][]byte{}}
+			if parts[storeID] == nil {
+				parts[storeID] = &nodepb.UsesRequest{Records: map[uint32][]byte{}, Gateway: request.Gateway, Reporters: map[uint32]*nodepb.UseReporter{}}
 			}
-			requests[storeID].Records[shard] = encoded
+			parts[storeID].Records[shard] = encoded
+			if reporter := request.Reporters[shard]; reporter != nil {
+				parts[storeID].Reporters[shard] = reporter
+			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	answers := map[uint32][]*nodepb.ShardUses{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for storeID, request := range requests {
-		calls.Go(func() {
-			client, err := t.options.DialStore(storeID)
-			if err != nil {
-				return
+	responses := make(chan *nodepb.UsesResponse, len(parts))
+	for storeID, part := range parts {
+		t.calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			var response *nodepb.UsesResponse
+			if client, err := t.options.DialStore(storeID); err == nil {
+				response, _ = method(client, ctx, part) // A failure is a missing answer.
 			}
-			response, _ := method(client, ctx, request) // A failure is a missing answer.
-			mutex.Lock()
-			defer mutex.Unlock()
-			for shard, answer := range response.GetShards() {
-				answers[shard] = append(answers[shard], answer)
-			}
+			responses <- response
 		})
 	}
-	calls.Wait()
+	answers := map[uint32][]*nodepb.ShardUses{}
+	for count := 0; count < len(parts) && !isEnough(answers); count++ {
+		for shard, answer := range (<-responses).GetShards() {
+			answers[shard] = append(answers[shard], answer)
+		}
+	}
 	return answers
 }

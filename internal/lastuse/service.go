@@ -20,8 +20,6 @@ import (
 
 const (
 	maintenanceInterval = 30 * time.Second
-	// startMargin dates a new table back, because gateways keep their uses until a majority of the replicas has taken them.
-	startMargin = 10 * time.Second
 	// expiryMargin keeps a token's use for about as long as its record stays after its expiry.
 	expiryMargin = time.Hour
 )
@@ -33,8 +31,9 @@ type ServiceOptions struct {
 	Directory string
 	StoreID   uint64
 	Topology  *topology.Cache
-	ReadTime  func() time.Time
-	Logger    *slog.Logger
+	// ReadTime returns an upper bound of the time.
+	ReadTime func() time.Time
+	Logger   *slog.Logger
 }
 
 // Service implements nodepb.LastUseService for the shards of which a store has a replica.
@@ -67,9 +66,16 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
-	for _, opened := range s.tables.Range {
-		opened.(*table).closeFile()
+	if err := s.closeTables(); err != nil {
+		s.options.Logger.Warn("this store will not vouch for the last uses from before its next start", "error", err)
 	}
+}
+
+func (s *Service) closeTables() (err error) {
+	for _, opened := range s.tables.Range {
+		err = errors.Join(err, opened.(*table).close())
+	}
+	return err
 }
 
 func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
@@ -78,8 +84,9 @@ func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
 	if !hasReplica {
 		// If the replica returned, its table would lack the uses in between.
 		if s.tables.Delete(shard); opened != nil {
-			opened.closeFile()
+			_ = opened.close() // Its files are removed.
 		}
+		_ = fileSystem.Remove(path + stateFileSuffix) // It is void without the records.
 		if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -87,9 +94,15 @@ func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
 	}
 	var err error
 	if opened == nil {
-		opened, err = openTable(fileSystem, path, uint32(now.Add(-startMargin).Unix())), fileSystem.MkdirAll(s.options.Directory, 0o700)
+		opened, err = openTable(fileSystem, path, now.UnixNano()), fileSystem.MkdirAll(s.options.Directory, 0o700)
 		s.tables.Store(shard, opened)
 	}
+	opened.mutex.Lock()
+	opened.coverage.dropFormerGateways(func(name string) bool {
+		_, isMember := s.options.Topology.NodeByName(name)
+		return isMember
+	}, now.UnixNano())
+	opened.mutex.Unlock()
 	return errors.Join(err, opened.rewriteIfDue(uint32(now.Add(-expiryMargin).Unix())))
 }
 
@@ -101,25 +114,40 @@ func (s *Service) getTable(shard uint32) *table {
 
 // ReportUses implements nodepb.LastUseServiceServer.
 func (s *Service) ReportUses(_ context.Context, request *nodepb.UsesRequest) (*nodepb.UsesResponse, error) {
-	return s.visitTables(request, func(opened *table, records []byte) []uint32 {
-		opened.addRecords(records)
+	return s.visitTables(request, func(opened *table, shard uint32, now int64) []uint32 {
+		opened.addRecordsLocked(request.Records[shard])
+		opened.coverage.recordReport(request.Gateway, request.Reporters[shard], now)
 		return nil
 	})
 }
 
 // ReadUses implements nodepb.LastUseServiceServer.
 func (s *Service) ReadUses(_ context.Context, request *nodepb.UsesRequest) (*nodepb.UsesResponse, error) {
-	return s.visitTables(request, (*table).readUseTimes)
+	return s.visitTables(request, func(opened *table, shard uint32, _ int64) []uint32 {
+		return opened.readUseTimesLocked(request.Records[shard])
+	})
 }
 
-func (s *Service) visitTables(request *nodepb.UsesRequest, visit func(*table, []byte) []uint32) (*nodepb.UsesResponse, error) {
-	response := &nodepb.UsesResponse{Shards: map[uint32]*nodepb.ShardUses{}}
+// visitTables calls visit under the lock of each of the request's tables that is open.
+func (s *Service) visitTables(request *nodepb.UsesRequest, visit func(opened *table, shard uint32, now int64) []uint32) (*nodepb.UsesResponse, error) {
+	response, now := &nodepb.UsesResponse{Shards: map[uint32]*nodepb.ShardUses{}}, s.options.ReadTime().UnixNano()
 	for shard, records := range request.GetRecords() {
 		if len(records)%recordSize != 0 {
 			return nil, status.Errorf(codes.InvalidArgument, "shard=%d has records of size=%d, expected a multiple of %d", shard, len(records), recordSize)
-		} else if opened := s.getTable(shard); opened != nil {
-			response.Shards[shard] = &nodepb.ShardUses{StartTime: opened.startTime, UseTimes: visit(opened, records)}
 		}
+		opened := s.getTable(shard)
+		if opened == nil {
+			continue
+		}
+		opened.mutex.Lock()
+		if !opened.isClosed {
+			useTimes := visit(opened, shard, now)
+			// An epoch is the time of its recovery, which may have continued from older disks.
+			opened.coverage.recordLoss(time.UnixMicro(int64(s.options.Topology.GetShardEpoch(shard))).UnixNano())
+			startTime := opened.coverage.getStartTime(now)
+			response.Shards[shard] = &nodepb.ShardUses{StartTime: startTime, StartSecond: uint32(time.Unix(0, startTime).Unix() + 1), UseTimes: useTimes}
+		}
+		opened.mutex.Unlock()
 	}
 	return response, nil
 }

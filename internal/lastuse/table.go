@@ -7,14 +7,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessaly/registry/internal/nodepb"
 )
 
 const (
-	// A file has fileMagic, the 4-byte start time, and then records.
-	fileMagic = "tessaly-use1"
+	// A file has fileMagic, 4 zero bytes, and then records. Its state file has the start time.
+	fileMagic = "tessaly-use2"
+	// A file of version 1 has its start time in those 4 bytes, as a Unix second, and no state file.
+	version1FileMagic = "tessaly-use1"
+	stateFileSuffix   = ".state"
 	// minRewriteCount is the fewest appended records after which a table rewrites its file.
 	minRewriteCount = 1 << 16
 )
@@ -24,41 +32,51 @@ type table struct {
 	fileSystem vfs.FS
 	path       string
 
-	mutex     sync.Mutex
-	startTime uint32
-	uses      map[uint64]use
+	mutex    sync.Mutex
+	coverage coverage
+	// isClosed makes the table refuse reports.
+	isClosed bool
+	uses     map[uint64]use
 	// file is nil while the file lacks some uses.
 	file vfs.File
 	// rewriteCountdown is the number of further records after which rewriteIfDue acts.
 	rewriteCountdown int
 }
 
-// openTable starts an empty table at startTime unless path has a readable one.
-func openTable(fileSystem vfs.FS, path string, startTime uint32) *table {
-	t := &table{fileSystem: fileSystem, path: path, uses: map[uint64]use{}}
-	if t.loadFile() != nil {
-		t.startTime = startTime
+// openTable starts the tracking at now, in Unix nanoseconds, unless path has a table that was closed in order.
+func openTable(fileSystem vfs.FS, path string, now int64) *table {
+	t := &table{fileSystem: fileSystem, path: path, uses: map[uint64]use{}, coverage: coverage{reporters: map[string]*nodepb.UseReporter{}}}
+	state := new(nodepb.UseTableState)
+	stateErr := takeState(fileSystem, path+stateFileSuffix, state)
+	switch header, size, err := t.loadFile(); {
+	case err == nil && bytes.HasPrefix(header, []byte(version1FileMagic)):
+		t.coverage.startTime = time.Unix(int64(binary.BigEndian.Uint32(header[len(version1FileMagic):])), 0).UnixNano()
+	case err == nil && stateErr == nil && size == state.FileSize:
+		t.coverage.startTime = state.StartTime
+		maps.Copy(t.coverage.reporters, state.Reporters)
+	default:
+		t.coverage.startTime = now
 	}
 	return t
 }
 
-func (t *table) loadFile() error {
+// loadFile returns the size of the header and the whole records.
+func (t *table) loadFile() (header []byte, size int64, err error) {
 	file, err := t.fileSystem.Open(t.path)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	defer file.Close()
-	reader, buffer := bufio.NewReaderSize(file, 1<<16), make([]byte, recordSize)
-	if _, err := io.ReadFull(reader, buffer); err != nil || !bytes.HasPrefix(buffer, []byte(fileMagic)) {
-		return fmt.Errorf("path=%s has no header", t.path)
+	reader, header, buffer := bufio.NewReaderSize(file, 1<<16), make([]byte, recordSize), make([]byte, recordSize)
+	if _, err := io.ReadFull(reader, header); err != nil || !slices.Contains([]string{fileMagic, version1FileMagic}, string(header[:len(fileMagic)])) {
+		return nil, 0, fmt.Errorf("path=%s has no header", t.path)
 	}
-	t.startTime = binary.BigEndian.Uint32(buffer[len(fileMagic):])
-	for {
+	for size = recordSize; ; size += recordSize {
 		// A power loss can leave a part of the last record.
 		if _, err := io.ReadFull(reader, buffer); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil
+			return header, size, nil
 		} else if err != nil {
-			return err
+			return nil, 0, err
 		}
 		t.addRecord(decodeRecord(buffer))
 	}
@@ -70,10 +88,11 @@ func (t *table) addRecord(added record) {
 	}
 }
 
-// addRecords takes whole records.
-func (t *table) addRecords(encoded []byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// addRecordsLocked takes whole records.
+func (t *table) addRecordsLocked(encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
 	for offset := 0; offset < len(encoded); offset += recordSize {
 		t.addRecord(decodeRecord(encoded[offset:]))
 	}
@@ -92,9 +111,7 @@ func (t *table) discardFileLocked() {
 	_, _ = t.fileSystem.Remove(t.path+".tmp"), t.fileSystem.Remove(t.path)
 }
 
-func (t *table) readUseTimes(encoded []byte) (useTimes []uint32) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (t *table) readUseTimesLocked(encoded []byte) (useTimes []uint32) {
 	for offset := 0; offset < len(encoded); offset += recordSize {
 		useTimes = append(useTimes, t.uses[decodeRecord(encoded[offset:]).key].time)
 	}
@@ -125,7 +142,7 @@ func (t *table) rewriteLocked(now uint32) (err error) {
 	}
 	// The writer keeps its first error for Flush.
 	writer := bufio.NewWriterSize(t.file, 1<<16)
-	_, _ = writer.Write(binary.BigEndian.AppendUint32([]byte(fileMagic), t.startTime))
+	_, _ = writer.Write(binary.BigEndian.AppendUint32([]byte(fileMagic), 0))
 	for key, last := range t.uses {
 		if uint32(last.expiry) < now {
 			delete(t.uses, key)
@@ -139,10 +156,20 @@ func (t *table) rewriteLocked(now uint32) (err error) {
 	return t.fileSystem.Rename(t.path+".tmp", t.path)
 }
 
-func (t *table) closeFile() {
+// close saves the state, if the file has every use.
+func (t *table) close() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.closeFileLocked()
+	defer t.closeFileLocked()
+	if t.isClosed = true; t.file == nil {
+		return nil
+	}
+	info, err := t.file.Stat()
+	if err := errors.Join(err, t.file.Sync()); err != nil {
+		return err
+	}
+	return saveState(t.fileSystem, t.path+stateFileSuffix,
+		&nodepb.UseTableState{StartTime: t.coverage.startTime, Reporters: t.coverage.reporters, FileSize: info.Size()})
 }
 
 func (t *table) closeFileLocked() {

@@ -2,8 +2,14 @@ package lastuse
 
 import (
 	"context"
-	"maps"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/base/spin"
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -19,92 +25,178 @@ const (
 	maxStripeLength = 1 << 18
 	// maxPendingBytes bounds the records, over all shards, that a majority has not taken yet.
 	maxPendingBytes = 16 << 20
-	filterLength    = 1 << 22
+	// maxReportBytes bounds the records of one report, so that a backlog drains over a slow link too.
+	maxReportBytes = 256 << 10
+	filterLength   = 1 << 22
+	// registrationInterval replaces reportInterval until a majority of every shard knows the session.
+	registrationInterval = 100 * time.Millisecond
 )
 
 // TrackerOptions configure a gateway's Tracker.
 type TrackerOptions struct {
-	Topology *topology.Cache
+	// Name is the gateway's. StateFile keeps its unreported uses from an orderly stop to the next start.
+	Name, StateFile string
+	FS              vfs.FS
+	Logger          *slog.Logger
+	Topology        *topology.Cache
 	// DialStore returns a client of a store's Service.
 	DialStore func(storeID uint64) (nodepb.LastUseServiceClient, error)
-	ReadTime  func() time.Time
+	// ReadTime returns an upper bound of the time.
+	ReadTime func() time.Time
 }
 
 // Tracker reports a gateway's uses to the stores, and reads those of all gateways.
 type Tracker struct {
 	options TrackerOptions
 	stripes [stripeCount]stripe
+	// calls counts the calls to stores, which can outlast a report.
+	calls sync.WaitGroup
 
 	// The remaining fields belong to Run.
 	// filter has a tag for each token that was reported in its current period. A conflict only repeats a report.
-	filter  []uint32
-	pending map[uint32][]byte
+	filter []uint32
+	state  *nodepb.UseTrackerState
+	// completeTimes has, by shard, the nodepb.UseReporter.CompleteTime of the last report that a majority took.
+	completeTimes map[uint32]int64
+}
+
+// recordedUse is a use that Run has not collected yet.
+type recordedUse struct {
+	id   token.ID
+	time uint32
 }
 
 type stripe struct {
 	mutex spin.Mutex
-	ids   []token.ID
-	// collectedIDs belongs to Run, which swaps it with ids.
-	collectedIDs []token.ID
-	// The padding gives each stripe its own cache line.
-	_ [8]byte
+	// hasDropped is set if uses lacks one.
+	hasDropped bool
+	uses       []recordedUse
+	// collectedUses belongs to Run, which swaps it with uses.
+	collectedUses []recordedUse
 }
 
 // NewTracker returns a tracker that reports nothing until Run.
 func NewTracker(options TrackerOptions) *Tracker {
-	return &Tracker{options: options, filter: make([]uint32, filterLength), pending: map[uint32][]byte{}}
+	return &Tracker{options: options, filter: make([]uint32, filterLength), completeTimes: map[uint32]int64{}}
 }
 
-// Record notes a use of the token. It only appends to a buffer.
-func (t *Tracker) Record(id *token.ID) {
+// Record notes a use of the token at useTime, in Unix nanoseconds. It only appends to a buffer.
+func (t *Tracker) Record(id *token.ID, useTime int64) {
 	selected := &t.stripes[id[token.IDSize-1]%stripeCount]
 	selected.mutex.Lock()
-	if len(selected.ids) < maxStripeLength {
-		selected.ids = append(selected.ids, *id)
+	if len(selected.uses) < maxStripeLength {
+		selected.uses = append(selected.uses, recordedUse{*id, uint32(useTime / int64(time.Second))})
+	} else {
+		selected.hasDropped = true
 	}
 	selected.mutex.Unlock()
 }
 
-// Run reports the uses until ctx ends, and then once more.
+// Run reports the uses until ctx ends, and then closes the session. No use may follow that.
 func (t *Tracker) Run(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		isRunning = wakeup.Sleep(ctx, reportInterval)
-		t.reportUses(context.WithoutCancel(ctx))
+	t.openSession()
+	for pause := time.Duration(0); wakeup.Sleep(ctx, pause); {
+		t.reportUses(ctx, false)
+		if pause = reportInterval; len(t.completeTimes) < int(t.options.Topology.Get().GetShardCount()) {
+			pause = registrationInterval
+		}
+	}
+	t.closeSession(context.WithoutCancel(ctx))
+}
+
+// openSession continues the session of an orderly stop, if the last one was.
+func (t *Tracker) openSession() {
+	saved := new(nodepb.UseTrackerState)
+	if takeState(t.options.FS, t.options.StateFile, saved) != nil {
+		saved = &nodepb.UseTrackerState{SessionId: rand.Uint64()}
+	}
+	t.state = &nodepb.UseTrackerState{Records: map[uint32][]byte{}, LossTimes: map[uint32]int64{}}
+	proto.Merge(t.state, saved)
+}
+
+func (t *Tracker) closeSession(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	t.reportUses(ctx, true)
+	if err := saveState(t.options.FS, t.options.StateFile, t.state); err != nil {
+		t.options.Logger.Warn("the unreported uses of tokens were not saved", "error", err)
 	}
 }
 
-func (t *Tracker) reportUses(ctx context.Context) {
-	current := t.options.Topology.Get()
-	if current.GetShardCount() == 0 {
+// reportUses sends the backlog in parts, until it is empty, no majority takes a part, or the next collection is due.
+func (t *Tracker) reportUses(ctx context.Context, isClosing bool) {
+	current, startTime := t.options.Topology.Get(), t.options.ReadTime()
+	shardCount := current.GetShardCount()
+	if shardCount == 0 {
 		return
 	}
-	t.collectUses(current.GetShardCount())
-	answers := t.callReplicas(ctx, current, t.pending, nodepb.LastUseServiceClient.ReportUses)
-	maps.DeleteFunc(t.pending, func(shard uint32, _ []byte) bool { return len(answers[shard]) >= countMajority(current, shard) })
+	t.collectUses(shardCount)
+	partSize := max(maxReportBytes/int(shardCount)/recordSize, 1) * recordSize
+	remaining := make([]uint32, shardCount)
+	for shard := range shardCount {
+		remaining[shard] = shard
+	}
+	for len(remaining) > 0 && t.options.ReadTime().Sub(startTime) < reportInterval {
+		request := &nodepb.UsesRequest{Gateway: t.options.Name, Records: map[uint32][]byte{}, Reporters: map[uint32]*nodepb.UseReporter{}}
+		for _, shard := range remaining {
+			pending := t.state.Records[shard]
+			reporter := &nodepb.UseReporter{SessionId: t.state.SessionId, CompleteTime: t.completeTimes[shard], LossTime: t.state.LossTimes[shard]}
+			if len(pending) <= partSize {
+				reporter.CompleteTime, reporter.Closed = startTime.UnixNano(), isClosing
+			}
+			request.Records[shard], request.Reporters[shard] = pending[:min(len(pending), partSize)], reporter
+		}
+		answers := t.callReplicas(ctx, current, request, nodepb.LastUseServiceClient.ReportUses, func(answers map[uint32][]*nodepb.ShardUses) bool {
+			// A replica that misses the end of a session later takes it for a crash.
+			return !isClosing && !slices.ContainsFunc(remaining, func(shard uint32) bool { return len(answers[shard]) < countMajority(current, shard) })
+		})
+		remaining = slices.DeleteFunc(remaining, func(shard uint32) bool {
+			if len(answers[shard]) < countMajority(current, shard) {
+				return true
+			}
+			t.completeTimes[shard] = request.Reporters[shard].CompleteTime
+			if t.state.Records[shard] = t.state.Records[shard][len(request.Records[shard]):]; len(t.state.Records[shard]) == 0 {
+				delete(t.state.Records, shard)
+			}
+			return t.state.Records[shard] == nil
+		})
+	}
 }
 
-// collectUses moves to pending the first use of each token in its period.
+// collectUses moves to the backlog the first use of each token in its period.
 func (t *Tracker) collectUses(shardCount uint32) {
-	now := uint32(t.options.ReadTime().Unix())
 	for index := range t.stripes {
 		selected := &t.stripes[index]
 		selected.mutex.Lock()
-		selected.ids, selected.collectedIDs = selected.collectedIDs[:0], selected.ids
+		selected.uses, selected.collectedUses = selected.collectedUses[:0], selected.uses
+		hasDropped := selected.hasDropped
+		selected.hasDropped = false
 		selected.mutex.Unlock()
-		for index := range selected.collectedIDs {
-			t.collectUse(&selected.collectedIDs[index], now, shardCount)
+		for shard := uint32(0); hasDropped && shard < shardCount; shard++ {
+			t.recordLoss(shard)
+		}
+		for index := range selected.collectedUses {
+			t.collectUse(&selected.collectedUses[index], shardCount)
 		}
 	}
 }
 
-func (t *Tracker) collectUse(id *token.ID, now, shardCount uint32) {
+func (t *Tracker) collectUse(recorded *recordedUse, shardCount uint32) {
 	const periodSeconds = uint32(Resolution / time.Second)
-	used := newRecord(id, now)
+	used := newRecord(&recorded.id, recorded.time)
 	// Each token's periods start at its own offset, which spreads the reports over time.
-	tag := uint32(used.key>>32) + (now+uint32(used.key)%periodSeconds)/periodSeconds
-	if entry := &t.filter[used.key%filterLength]; *entry != tag {
-		if shard := id.Slot().Shard(shardCount); len(t.pending[shard]) < maxPendingBytes/int(shardCount) {
-			t.pending[shard], *entry = used.appendTo(t.pending[shard]), tag
-		}
+	tag := uint32(used.key>>32) + (used.time+uint32(used.key)%periodSeconds)/periodSeconds
+	entry := &t.filter[used.key%filterLength]
+	if *entry == tag {
+		return
 	}
+	if shard := recorded.id.Slot().Shard(shardCount); len(t.state.Records[shard]) < maxPendingBytes/int(shardCount) {
+		t.state.Records[shard], *entry = used.appendTo(t.state.Records[shard]), tag
+	} else {
+		t.recordLoss(shard)
+	}
+}
+
+func (t *Tracker) recordLoss(shard uint32) {
+	t.state.LossTimes[shard] = max(t.state.LossTimes[shard], t.options.ReadTime().UnixNano())
 }

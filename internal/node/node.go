@@ -203,10 +203,11 @@ func (n *node) createGateway() error {
 		return nil
 	}
 	options := gateway.Options{
-		Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
+		Name: n.self.Name, Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		MajorityTime:         n.monitor.GetMajority(),
 		Checkpoints:          n.locateCheckpoints(),
 		IssuerKeyDirectory:   n.directory.locate("issuer-keys"),
+		UnreportedUsesFile:   n.directory.locate("unreported-uses"),
 		Multiplexer:          n.pool.Multiplexer(),
 		TrustSameHostCallers: n.config.Gateway.TrustSameHostCallers,
 		TrustOwnClock:        n.config.Gateway.TrustOwnClock,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
@@ -37,7 +38,8 @@ func (n *node) runStore(ctx context.Context) error { return addDiskAdvice(n.stor
 
 func (n *node) newLastUseService() *lastuse.Service {
 	return lastuse.NewService(lastuse.ServiceOptions{
-		FS: vfs.Default, Directory: n.directory.locate("last-use"), StoreID: n.self.StoreId, Topology: n.topology, ReadTime: n.clock.Now, Logger: n.logger,
+		FS: vfs.Default, Directory: n.directory.locate("last-use"), StoreID: n.self.StoreId, Topology: n.topology, Logger: n.logger,
+		ReadTime: func() time.Time { return time.Unix(0, n.monitor.GetMajority().Read().Latest) },
 	})
 }
 

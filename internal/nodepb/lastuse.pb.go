@@ -24,7 +24,11 @@ const (
 type UsesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By shard. A record has 16 bytes: the token's expiry, the first 8 bytes of its digest, and the Unix second of its use.
-	Records       map[uint32][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Records map[uint32][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The remaining fields are those of ReportUses. A gateway of format level 5 omits them.
+	Gateway string `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// By shard, as records.
+	Reporters     map[uint32]*UseReporter `protobuf:"bytes,3,rep,name=reporters,proto3" json:"reporters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +70,219 @@ func (x *UsesRequest) GetRecords() map[uint32][]byte {
 	return nil
 }
 
+func (x *UsesRequest) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *UsesRequest) GetReporters() map[uint32]*UseReporter {
+	if x != nil {
+		return x.Reporters
+	}
+	return nil
+}
+
+// UseReporter says how complete one gateway's reports on one shard are. Times are in Unix nanoseconds.
+type UseReporter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It changes when the gateway starts without the state of an orderly stop.
+	SessionId uint64 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// A majority has taken every use from before this time, or it is in the same request.
+	CompleteTime int64 `protobuf:"varint,2,opt,name=complete_time,json=completeTime,proto3" json:"complete_time,omitempty"`
+	// The gateway has dropped a use from this time, and no later one.
+	LossTime int64 `protobuf:"varint,3,opt,name=loss_time,json=lossTime,proto3" json:"loss_time,omitempty"`
+	// The gateway has stopped, and no use follows complete_time.
+	Closed        bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseReporter) Reset() {
+	*x = UseReporter{}
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseReporter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseReporter) ProtoMessage() {}
+
+func (x *UseReporter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseReporter.ProtoReflect.Descriptor instead.
+func (*UseReporter) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UseReporter) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *UseReporter) GetCompleteTime() int64 {
+	if x != nil {
+		return x.CompleteTime
+	}
+	return 0
+}
+
+func (x *UseReporter) GetLossTime() int64 {
+	if x != nil {
+		return x.LossTime
+	}
+	return 0
+}
+
+func (x *UseReporter) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+// UseTrackerState is what a gateway saves when it stops in order.
+type UseTrackerState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// By shard, as in UsesRequest and UseReporter.
+	Records       map[uint32][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LossTimes     map[uint32]int64  `protobuf:"bytes,3,rep,name=loss_times,json=lossTimes,proto3" json:"loss_times,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseTrackerState) Reset() {
+	*x = UseTrackerState{}
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseTrackerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseTrackerState) ProtoMessage() {}
+
+func (x *UseTrackerState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseTrackerState.ProtoReflect.Descriptor instead.
+func (*UseTrackerState) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UseTrackerState) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *UseTrackerState) GetRecords() map[uint32][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *UseTrackerState) GetLossTimes() map[uint32]int64 {
+	if x != nil {
+		return x.LossTimes
+	}
+	return nil
+}
+
+// UseTableState is what a store saves beside a shard's records when it stops in order.
+type UseTableState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix nanoseconds.
+	StartTime int64 `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// By gateway name. None is closed.
+	Reporters map[string]*UseReporter `protobuf:"bytes,2,rep,name=reporters,proto3" json:"reporters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The size of the file of records.
+	FileSize      int64 `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseTableState) Reset() {
+	*x = UseTableState{}
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseTableState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseTableState) ProtoMessage() {}
+
+func (x *UseTableState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseTableState.ProtoReflect.Descriptor instead.
+func (*UseTableState) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UseTableState) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *UseTableState) GetReporters() map[string]*UseReporter {
+	if x != nil {
+		return x.Reporters
+	}
+	return nil
+}
+
+func (x *UseTableState) GetFileSize() int64 {
+	if x != nil {
+		return x.FileSize
+	}
+	return 0
+}
+
 type UsesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By shard. A shard that the store does not track is absent.
@@ -76,7 +293,7 @@ type UsesResponse struct {
 
 func (x *UsesResponse) Reset() {
 	*x = UsesResponse{}
-	mi := &file_internal_nodepb_lastuse_proto_msgTypes[1]
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +305,7 @@ func (x *UsesResponse) String() string {
 func (*UsesResponse) ProtoMessage() {}
 
 func (x *UsesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_lastuse_proto_msgTypes[1]
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +318,7 @@ func (x *UsesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsesResponse.ProtoReflect.Descriptor instead.
 func (*UsesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{1}
+	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UsesResponse) GetShards() map[uint32]*ShardUses {
@@ -113,8 +330,10 @@ func (x *UsesResponse) GetShards() map[uint32]*ShardUses {
 
 type ShardUses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Unix second from which the store has tracked the shard.
-	StartTime uint32 `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// start_time, rounded up to a Unix second. Format level 5 has only this field.
+	StartSecond uint32 `protobuf:"varint,1,opt,name=start_second,json=startSecond,proto3" json:"start_second,omitempty"`
+	// The store knows of nothing that may have lost a use from this time on, in Unix nanoseconds.
+	StartTime int64 `protobuf:"varint,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// For ReadUses, the last use of each record's token, or zero.
 	UseTimes      []uint32 `protobuf:"varint,2,rep,packed,name=use_times,json=useTimes,proto3" json:"use_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -123,7 +342,7 @@ type ShardUses struct {
 
 func (x *ShardUses) Reset() {
 	*x = ShardUses{}
-	mi := &file_internal_nodepb_lastuse_proto_msgTypes[2]
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +354,7 @@ func (x *ShardUses) String() string {
 func (*ShardUses) ProtoMessage() {}
 
 func (x *ShardUses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_lastuse_proto_msgTypes[2]
+	mi := &file_internal_nodepb_lastuse_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,10 +367,17 @@ func (x *ShardUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUses.ProtoReflect.Descriptor instead.
 func (*ShardUses) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_lastuse_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ShardUses) GetStartTime() uint32 {
+func (x *ShardUses) GetStartSecond() uint32 {
+	if x != nil {
+		return x.StartSecond
+	}
+	return 0
+}
+
+func (x *ShardUses) GetStartTime() int64 {
 	if x != nil {
 		return x.StartTime
 	}
@@ -169,20 +395,52 @@ var File_internal_nodepb_lastuse_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_lastuse_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/nodepb/lastuse.proto\x12\x0ftessaly.node.v1\"\x8e\x01\n" +
+	"\x1dinternal/nodepb/lastuse.proto\x12\x0ftessaly.node.v1\"\xcf\x02\n" +
 	"\vUsesRequest\x12C\n" +
-	"\arecords\x18\x01 \x03(\v2).tessaly.node.v1.UsesRequest.RecordsEntryR\arecords\x1a:\n" +
+	"\arecords\x18\x01 \x03(\v2).tessaly.node.v1.UsesRequest.RecordsEntryR\arecords\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\x12I\n" +
+	"\treporters\x18\x03 \x03(\v2+.tessaly.node.v1.UsesRequest.ReportersEntryR\treporters\x1a:\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aZ\n" +
+	"\x0eReportersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.UseReporterR\x05value:\x028\x01\"\x86\x01\n" +
+	"\vUseReporter\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12#\n" +
+	"\rcomplete_time\x18\x02 \x01(\x03R\fcompleteTime\x12\x1b\n" +
+	"\tloss_time\x18\x03 \x01(\x03R\blossTime\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\"\xc3\x02\n" +
+	"\x0fUseTrackerState\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12G\n" +
+	"\arecords\x18\x02 \x03(\v2-.tessaly.node.v1.UseTrackerState.RecordsEntryR\arecords\x12N\n" +
+	"\n" +
+	"loss_times\x18\x03 \x03(\v2/.tessaly.node.v1.UseTrackerState.LossTimesEntryR\tlossTimes\x1a:\n" +
+	"\fRecordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
+	"\x0eLossTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf4\x01\n" +
+	"\rUseTableState\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12K\n" +
+	"\treporters\x18\x02 \x03(\v2-.tessaly.node.v1.UseTableState.ReportersEntryR\treporters\x12\x1b\n" +
+	"\tfile_size\x18\x03 \x01(\x03R\bfileSize\x1aZ\n" +
+	"\x0eReportersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.UseReporterR\x05value:\x028\x01\"\xa8\x01\n" +
 	"\fUsesResponse\x12A\n" +
 	"\x06shards\x18\x01 \x03(\v2).tessaly.node.v1.UsesResponse.ShardsEntryR\x06shards\x1aU\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.tessaly.node.v1.ShardUsesR\x05value:\x028\x01\"G\n" +
-	"\tShardUses\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.tessaly.node.v1.ShardUsesR\x05value:\x028\x01\"j\n" +
+	"\tShardUses\x12!\n" +
+	"\fstart_second\x18\x01 \x01(\rR\vstartSecond\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\x01 \x01(\rR\tstartTime\x12\x1b\n" +
+	"start_time\x18\x03 \x01(\x03R\tstartTime\x12\x1b\n" +
 	"\tuse_times\x18\x02 \x03(\rR\buseTimes2\xa4\x01\n" +
 	"\x0eLastUseService\x12I\n" +
 	"\n" +
@@ -201,27 +459,40 @@ func file_internal_nodepb_lastuse_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_lastuse_proto_rawDescData
 }
 
-var file_internal_nodepb_lastuse_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_nodepb_lastuse_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_nodepb_lastuse_proto_goTypes = []any{
-	(*UsesRequest)(nil),  // 0: tessaly.node.v1.UsesRequest
-	(*UsesResponse)(nil), // 1: tessaly.node.v1.UsesResponse
-	(*ShardUses)(nil),    // 2: tessaly.node.v1.ShardUses
-	nil,                  // 3: tessaly.node.v1.UsesRequest.RecordsEntry
-	nil,                  // 4: tessaly.node.v1.UsesResponse.ShardsEntry
+	(*UsesRequest)(nil),     // 0: tessaly.node.v1.UsesRequest
+	(*UseReporter)(nil),     // 1: tessaly.node.v1.UseReporter
+	(*UseTrackerState)(nil), // 2: tessaly.node.v1.UseTrackerState
+	(*UseTableState)(nil),   // 3: tessaly.node.v1.UseTableState
+	(*UsesResponse)(nil),    // 4: tessaly.node.v1.UsesResponse
+	(*ShardUses)(nil),       // 5: tessaly.node.v1.ShardUses
+	nil,                     // 6: tessaly.node.v1.UsesRequest.RecordsEntry
+	nil,                     // 7: tessaly.node.v1.UsesRequest.ReportersEntry
+	nil,                     // 8: tessaly.node.v1.UseTrackerState.RecordsEntry
+	nil,                     // 9: tessaly.node.v1.UseTrackerState.LossTimesEntry
+	nil,                     // 10: tessaly.node.v1.UseTableState.ReportersEntry
+	nil,                     // 11: tessaly.node.v1.UsesResponse.ShardsEntry
 }
 var file_internal_nodepb_lastuse_proto_depIdxs = []int32{
-	3, // 0: tessaly.node.v1.UsesRequest.records:type_name -> tessaly.node.v1.UsesRequest.RecordsEntry
-	4, // 1: tessaly.node.v1.UsesResponse.shards:type_name -> tessaly.node.v1.UsesResponse.ShardsEntry
-	2, // 2: tessaly.node.v1.UsesResponse.ShardsEntry.value:type_name -> tessaly.node.v1.ShardUses
-	0, // 3: tessaly.node.v1.LastUseService.ReportUses:input_type -> tessaly.node.v1.UsesRequest
-	0, // 4: tessaly.node.v1.LastUseService.ReadUses:input_type -> tessaly.node.v1.UsesRequest
-	1, // 5: tessaly.node.v1.LastUseService.ReportUses:output_type -> tessaly.node.v1.UsesResponse
-	1, // 6: tessaly.node.v1.LastUseService.ReadUses:output_type -> tessaly.node.v1.UsesResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6,  // 0: tessaly.node.v1.UsesRequest.records:type_name -> tessaly.node.v1.UsesRequest.RecordsEntry
+	7,  // 1: tessaly.node.v1.UsesRequest.reporters:type_name -> tessaly.node.v1.UsesRequest.ReportersEntry
+	8,  // 2: tessaly.node.v1.UseTrackerState.records:type_name -> tessaly.node.v1.UseTrackerState.RecordsEntry
+	9,  // 3: tessaly.node.v1.UseTrackerState.loss_times:type_name -> tessaly.node.v1.UseTrackerState.LossTimesEntry
+	10, // 4: tessaly.node.v1.UseTableState.reporters:type_name -> tessaly.node.v1.UseTableState.ReportersEntry
+	11, // 5: tessaly.node.v1.UsesResponse.shards:type_name -> tessaly.node.v1.UsesResponse.ShardsEntry
+	1,  // 6: tessaly.node.v1.UsesRequest.ReportersEntry.value:type_name -> tessaly.node.v1.UseReporter
+	1,  // 7: tessaly.node.v1.UseTableState.ReportersEntry.value:type_name -> tessaly.node.v1.UseReporter
+	5,  // 8: tessaly.node.v1.UsesResponse.ShardsEntry.value:type_name -> tessaly.node.v1.ShardUses
+	0,  // 9: tessaly.node.v1.LastUseService.ReportUses:input_type -> tessaly.node.v1.UsesRequest
+	0,  // 10: tessaly.node.v1.LastUseService.ReadUses:input_type -> tessaly.node.v1.UsesRequest
+	4,  // 11: tessaly.node.v1.LastUseService.ReportUses:output_type -> tessaly.node.v1.UsesResponse
+	4,  // 12: tessaly.node.v1.LastUseService.ReadUses:output_type -> tessaly.node.v1.UsesResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_lastuse_proto_init() }
@@ -235,7 +506,7 @@ func file_internal_nodepb_lastuse_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_lastuse_proto_rawDesc), len(file_internal_nodepb_lastuse_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
