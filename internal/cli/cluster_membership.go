@@ -106,7 +106,7 @@ func describeRemainingDrain(status *tessalyv1.ClusterStatus, name string) string
 	case count > 0:
 		return fmt.Sprintf("node %s: %d groups remain", name, count)
 	case findNodeStatus(status, name).GetMayKeepUnarchivedEntries():
-		return fmt.Sprintf("node %s is unreachable, and may have the only entries that the vault has not archived", name)
+		return fmt.Sprintf("node %s is unreachable or has a stalled disk, and may have the only entries that the vault has not archived", name)
 	default:
 		return ""
 	}
@@ -127,7 +127,8 @@ func lacksDrainTarget(status *tessalyv1.ClusterStatus, name string) (isPlaced bo
 }
 
 // countRemainingGroups counts the groups that may still include the node, or of which it still keeps a
-// replica, as it does until the vault has archived that replica's log.
+// replica, as it does until the vault has archived that replica's log. A store with a stalled disk deletes no replica, and
+// counts like an unreachable one.
 func countRemainingGroups(status *tessalyv1.ClusterStatus, name string) int {
 	remaining := map[uint32]bool{}
 	for index, group := range append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...) {
@@ -135,8 +136,10 @@ func countRemainingGroups(status *tessalyv1.ClusterStatus, name string) int {
 			remaining[uint32(index)] = true
 		}
 	}
-	for _, replica := range findNodeStatus(status, name).GetStore().GetReplicas() {
-		remaining[replica.Group] = true
+	if store := findNodeStatus(status, name).GetStore(); !store.GetDiskStalled() {
+		for _, replica := range store.GetReplicas() {
+			remaining[replica.Group] = true
+		}
 	}
 	return len(remaining)
 }

@@ -59,6 +59,8 @@ type Options struct {
 	UnreportedUsesFile string
 	// MajorityTime decides expiry.
 	MajorityTime *clock.Majority
+	// HasStalledDisk must not block. A store for which it returns true is read last. It may be nil.
+	HasStalledDisk func(storeID uint64) bool
 	// LocalStore is nil if the process has no store.
 	LocalStore LocalStore
 	// Multiplexer runs the replies to writes. It may be nil.

@@ -32,7 +32,7 @@ func (r *router) findShard(slot token.Slot) (*shard, error) {
 }
 
 // listReplicas returns the responsive stores that should have the shard: those of the gateway's zone
-// first, then the leader.
+// first, then the leader. Those with a stalled disk come last, because they answer pings but may never answer a read.
 func (r *router) listReplicas(target *shard) []*session {
 	var replicas []*session
 	var leader *session
@@ -47,10 +47,14 @@ func (r *router) listReplicas(target *shard) []*session {
 		}
 	}
 	computeDistance := func(replica *session) int {
-		if replica.zone == r.options.Zone {
+		switch {
+		case r.options.HasStalledDisk != nil && r.options.HasStalledDisk(replica.storeID):
+			return 2
+		case replica.zone != r.options.Zone:
+			return 1
+		default:
 			return 0
 		}
-		return 1
 	}
 	slices.SortStableFunc(replicas, func(left, right *session) int { return cmp.Compare(computeDistance(left), computeDistance(right)) })
 	return replicas

@@ -205,6 +205,7 @@ func (n *node) createGateway() error {
 	options := gateway.Options{
 		Name: n.self.Name, Zone: n.self.Zone, Topology: n.topology, Dialer: n.pool, Clock: n.clock, Logger: n.logger, Metrics: n.metrics, Credentials: n.credentials,
 		MajorityTime:         n.monitor.GetMajority(),
+		HasStalledDisk:       n.monitor.HasStalledDisk,
 		Checkpoints:          n.locateCheckpoints(),
 		IssuerKeyDirectory:   n.directory.locate("issuer-keys"),
 		UnreportedUsesFile:   n.directory.locate("unreported-uses"),

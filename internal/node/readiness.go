@@ -52,8 +52,8 @@ func (n *node) listGatewayProblems() []string {
 }
 
 // listReadinessProblems gives the answer of /readyz, which is for rolling restarts. It also waits until the store votes in
-// all of its groups and has ended its cold-start waits, but only once: a later fault of one shard or peer must not make every
-// node unready.
+// all of its groups, has caught up and has ended its cold-start waits, but only once: a later fault of one shard or peer must not
+// make every node unready.
 func (n *node) listReadinessProblems() []string {
 	problems := n.listServingProblems()
 	if len(problems) > 0 || n.store == nil || n.hasVotedInAllGroups.Load() {
@@ -61,7 +61,11 @@ func (n *node) listReadinessProblems() []string {
 	}
 	replicas := n.classifyReplicas()
 	replicas.leaderless = nil
-	if problems = slices.Concat(n.listDiskProblems(), n.listReplicaProblems(replicas), n.listColdStartProblems(0)); len(problems) == 0 {
+	problems = slices.Concat(n.listDiskProblems(), n.listReplicaProblems(replicas), n.listColdStartProblems(0))
+	if lagging := n.placement.ListLaggingGroups(); len(lagging) > 0 {
+		problems = append(problems, describeCatchUp(lagging))
+	}
+	if len(problems) == 0 {
 		n.hasVotedInAllGroups.Store(true)
 	}
 	return problems

@@ -17,6 +17,7 @@ import (
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -89,7 +90,13 @@ func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 	host := n.host.Status()
 	result := &tessalyv1.StoreStatus{LogBytes: uint64(host.LogBytes), DiskStalled: host.DiskStalled}
 	result.UnresponsiveStores = placement.NameStores(n.topology, n.host.ListUnresponsivePeers())
-	shards := n.describeShards()
+	result.LacksVaultMajority = n.store.LacksVaultMajority()
+	shards, isWaiting := n.describeShards(), map[uint32]bool{}
+	for _, waiting := range n.store.ListColdStartWaits(0) {
+		for _, shard := range waiting {
+			isWaiting[store.GetGroup(shard)] = true
+		}
+	}
 	for _, replica := range n.host.Replicas() {
 		state := replica.Status()
 		if shard, found := shards[state.Group]; found {
@@ -107,6 +114,8 @@ func (n *node) buildStoreStatus() *tessalyv1.StoreStatus {
 			Learners:      placement.NameStores(n.topology, state.Configuration.Learners),
 			AwaitedStores: placement.NameStores(n.topology, state.AwaitedStores),
 			LaggingStores: placement.NameStores(n.topology, state.ListLaggingFollowers()),
+
+			InColdStartWait: isWaiting[state.Group],
 		})
 	}
 	return result
@@ -139,7 +148,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 	}
 	calls.Wait()
 	for _, described := range result.Nodes {
-		if !described.Reachable && slices.Contains(unarchivedDrains, described.Name) {
+		if (!described.Reachable || described.GetStore().GetDiskStalled()) && slices.Contains(unarchivedDrains, described.Name) {
 			described.MayKeepUnarchivedEntries = true
 			described.Problems = append(described.Problems, "it may have the only entries that the vault has not archived")
 		}
@@ -178,9 +187,13 @@ func reportLaggingVoters(nodes []*tessalyv1.NodeStatus) {
 			}
 		}
 		if len(lagging) > 0 {
-			reported.Problems = append(reported.Problems, describeGroups(lagging)+": the store is still catching up")
+			reported.Problems = append(reported.Problems, describeCatchUp(lagging))
 		}
 	}
+}
+
+func describeCatchUp(groups []int) string {
+	return describeGroups(groups) + ": the store is still catching up"
 }
 
 // reportBrokenLinks adds a problem to each store that has no other, but that another voter of its groups lists as unresponsive. A

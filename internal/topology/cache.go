@@ -18,7 +18,10 @@ type Cache struct {
 	path string
 	// reportWriteFailure is set by TolerateWriteFailures.
 	reportWriteFailure func(error)
-	// updateMutex serializes Update.
+	// fileMutex is held while the file is written, and guards savedVersion. It is taken before updateMutex.
+	fileMutex    sync.Mutex
+	savedVersion uint64
+	// updateMutex serializes the changes of current.
 	updateMutex sync.Mutex
 	current     atomic.Pointer[snapshot]
 
@@ -62,7 +65,7 @@ func OpenCache(path string) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache := &Cache{path: path}
+	cache := &Cache{path: path, savedVersion: topology.GetVersion()}
 	cache.current.Store(newSnapshot(topology))
 	stored, err := readFile[nodepb.ContradictionList](path + contradictionsFileSuffix)
 	if err != nil {
@@ -139,13 +142,35 @@ func (c *Cache) NodeByStoreID(storeID uint64) (*nodepb.Node, bool) {
 	return node, found
 }
 
-// Update persists and publishes topology if its version exceeds the current one, and ignores it
-// otherwise. It rejects a topology of another cluster. The cache takes ownership of the message.
+// Update persists and publishes topology if its version exceeds the current one, and otherwise only persists the current one.
+// It rejects a topology of another cluster. The cache takes ownership of the message.
 func (c *Cache) Update(topology *nodepb.Topology) error {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
-	return c.updateLocked(topology)
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	if err := c.saveNewest(topology); err != nil {
+		return err
+	}
+	return c.publish(topology)
 }
+
+// Adopt is Update for a topology that another node has published. Unless it is the first one or a step of a recovery, it does not wait
+// for the disk, which may be stalled: a crash only makes the node learn it again. The caller must run Save after each change.
+func (c *Cache) Adopt(topology *nodepb.Topology) error {
+	current := c.Get()
+	if topology.GetVersion() <= current.GetVersion() {
+		return nil
+	}
+	hasNoRecovery := func(before, after *nodepb.GroupPlacement) bool {
+		return before.GetEpoch() == after.GetEpoch() && before.GetRecovery() == nil
+	}
+	if current == nil || !hasNoRecovery(current.Metadata, topology.Metadata) || !slices.EqualFunc(current.Shards, topology.Shards, hasNoRecovery) {
+		return c.Update(topology)
+	}
+	return c.publish(topology)
+}
+
+// Save persists the current topology, unless the file has it.
+func (c *Cache) Save() error { return c.Update(nil) }
 
 // Replace is Update that fails unless the cache holds expectedVersion, which is zero for no topology.
 func (c *Cache) Replace(expectedVersion uint64, topology *nodepb.Topology) error {
@@ -154,6 +179,8 @@ func (c *Cache) Replace(expectedVersion uint64, topology *nodepb.Topology) error
 
 // ReplaceAfter is Replace that calls prepare between the comparison and the update, and fails if that does. No other update comes between them.
 func (c *Cache) ReplaceAfter(expectedVersion uint64, topology *nodepb.Topology, prepare func() error) error {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if version := c.Get().GetVersion(); version != expectedVersion {
@@ -162,24 +189,50 @@ func (c *Cache) ReplaceAfter(expectedVersion uint64, topology *nodepb.Topology, 
 	if err := prepare(); err != nil {
 		return err
 	}
-	return c.updateLocked(topology)
+	if err := c.saveNewest(topology); err != nil {
+		return err
+	}
+	return c.publishLocked(topology)
 }
 
-func (c *Cache) updateLocked(topology *nodepb.Topology) error {
+// selectNewest returns topology if it succeeds the current one, and otherwise the current one.
+func (c *Cache) selectNewest(topology *nodepb.Topology) (*nodepb.Topology, error) {
+	current := c.Get()
+	if topology.GetVersion() <= current.GetVersion() {
+		return current, nil
+	}
+	if current != nil && (current.ClusterId != topology.ClusterId || current.ShardCount != topology.ShardCount) {
+		return nil, fmt.Errorf("update topology: cluster_id=%q shard_count=%d, expected %q and %d",
+			topology.ClusterId, topology.ShardCount, current.ClusterId, current.ShardCount)
+	}
+	return topology, nil
+}
+
+// saveNewest requires c.fileMutex.
+func (c *Cache) saveNewest(topology *nodepb.Topology) error {
+	newest, err := c.selectNewest(topology)
+	if err != nil || c.path == "" || newest.GetVersion() <= c.savedVersion {
+		return err
+	}
+	if err := writeFile(c.path, newest); err != nil && c.reportWriteFailure != nil {
+		c.reportWriteFailure(err)
+	} else if err != nil {
+		return err
+	}
+	c.savedVersion = newest.Version
+	return nil
+}
+
+func (c *Cache) publish(topology *nodepb.Topology) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	return c.publishLocked(topology)
+}
+
+func (c *Cache) publishLocked(topology *nodepb.Topology) error {
 	previous := c.current.Load()
-	if topology.GetVersion() <= previous.topology.GetVersion() {
-		return nil
-	}
-	if old := previous.topology; old != nil && (old.ClusterId != topology.ClusterId || old.ShardCount != topology.ShardCount) {
-		return fmt.Errorf("update topology: cluster_id=%q shard_count=%d, expected %q and %d",
-			topology.ClusterId, topology.ShardCount, old.ClusterId, old.ShardCount)
-	}
-	if c.path != "" {
-		if err := writeFile(c.path, topology); err != nil && c.reportWriteFailure != nil {
-			c.reportWriteFailure(err)
-		} else if err != nil {
-			return err
-		}
+	if newest, err := c.selectNewest(topology); err != nil || newest == previous.topology {
+		return err
 	}
 	c.current.Store(newSnapshot(topology))
 	close(previous.replaced)

@@ -520,7 +520,7 @@ type NodeStatus struct {
 	StoreId uint64 `protobuf:"fixed64,7,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The store's replicas are being moved to other stores.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The store is draining and unreachable, and may have the only entries that the vault has not archived.
+	// The store is draining, is unreachable or has a stalled disk, and may have the only entries that the vault has not archived.
 	MayKeepUnarchivedEntries bool `protobuf:"varint,20,opt,name=may_keep_unarchived_entries,json=mayKeepUnarchivedEntries,proto3" json:"may_keep_unarchived_entries,omitempty"`
 	// If false, the fields after problems are unset.
 	Reachable bool `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
@@ -844,6 +844,8 @@ type StoreStatus struct {
 	Replicas []*ReplicaStatus `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The other voters of the store's groups that it does not hear from, or whose disks or links are too slow for a majority.
 	UnresponsiveStores []string `protobuf:"bytes,4,rep,name=unresponsive_stores,json=unresponsiveStores,proto3" json:"unresponsive_stores,omitempty"`
+	// The cluster has a vault, but the store does not hear from a majority of its copies.
+	LacksVaultMajority bool `protobuf:"varint,5,opt,name=lacks_vault_majority,json=lacksVaultMajority,proto3" json:"lacks_vault_majority,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *StoreStatus) GetUnresponsiveStores() []string {
 	return nil
 }
 
+func (x *StoreStatus) GetLacksVaultMajority() bool {
+	if x != nil {
+		return x.LacksVaultMajority
+	}
+	return false
+}
+
 // ReplicaStatus is one store's view of a Raft group. Stores are given by node name.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -926,8 +935,10 @@ type ReplicaStatus struct {
 	AwaitedStores []string `protobuf:"bytes,12,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
 	// On the leader: the members whose logs have been behind for 4 s.
 	LaggingStores []string `protobuf:"bytes,13,rep,name=lagging_stores,json=laggingStores,proto3" json:"lagging_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica votes, but confirms no check until it has compared its history with other voters or the vault.
+	InColdStartWait bool `protobuf:"varint,14,opt,name=in_cold_start_wait,json=inColdStartWait,proto3" json:"in_cold_start_wait,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1049,6 +1060,13 @@ func (x *ReplicaStatus) GetLaggingStores() []string {
 		return x.LaggingStores
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetInColdStartWait() bool {
+	if x != nil {
+		return x.InColdStartWait
+	}
+	return false
 }
 
 type BootstrapRequest struct {
@@ -1789,12 +1807,13 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\raccount_count\x18\x03 \x01(\x04R\faccountCount\x12\x1f\n" +
 	"\vindex_bytes\x18\x04 \x01(\x04R\n" +
 	"indexBytes\x12,\n" +
-	"\x12leased_shard_count\x18\x05 \x01(\rR\x10leasedShardCount\"\xb5\x01\n" +
+	"\x12leased_shard_count\x18\x05 \x01(\rR\x10leasedShardCount\"\xe7\x01\n" +
 	"\vStoreStatus\x12\x1b\n" +
 	"\tlog_bytes\x18\x01 \x01(\x04R\blogBytes\x12!\n" +
 	"\fdisk_stalled\x18\x02 \x01(\bR\vdiskStalled\x125\n" +
 	"\breplicas\x18\x03 \x03(\v2\x19.tessaly.v1.ReplicaStatusR\breplicas\x12/\n" +
-	"\x13unresponsive_stores\x18\x04 \x03(\tR\x12unresponsiveStores\"\x91\x03\n" +
+	"\x13unresponsive_stores\x18\x04 \x03(\tR\x12unresponsiveStores\x120\n" +
+	"\x14lacks_vault_majority\x18\x05 \x01(\bR\x12lacksVaultMajority\"\xbe\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
@@ -1811,7 +1830,8 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\fappliedIndex\x12\x1a\n" +
 	"\bverified\x18\v \x01(\bR\bverified\x12%\n" +
 	"\x0eawaited_stores\x18\f \x03(\tR\rawaitedStores\x12%\n" +
-	"\x0elagging_stores\x18\r \x03(\tR\rlaggingStores\"[\n" +
+	"\x0elagging_stores\x18\r \x03(\tR\rlaggingStores\x12+\n" +
+	"\x12in_cold_start_wait\x18\x0e \x01(\bR\x0finColdStartWait\"[\n" +
 	"\x10BootstrapRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12&\n" +

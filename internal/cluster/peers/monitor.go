@@ -22,7 +22,10 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
-const probeTimeout = time.Second
+const (
+	probeTimeout      = time.Second
+	saveRetryInterval = 5 * time.Second
+)
 
 // Dialer is implemented by transport.Pool.
 type Dialer interface {
@@ -75,6 +78,8 @@ type Monitor struct {
 	agreement atomic.Pointer[agreement]
 	// checkedThrough is the oldest checkedAt among the stores, or zero until each has one.
 	checkedThrough atomic.Int64
+	// stalledStores has the ID of each store whose last report had a stalled disk.
+	stalledStores sync.Map
 
 	mutex sync.Mutex
 	peers map[string]Peer
@@ -105,12 +110,19 @@ func (m *Monitor) GetPeer(name string) Peer {
 	return m.peers[name]
 }
 
+// HasStalledDisk reports whether the store's last report said so. It does not block.
+func (m *Monitor) HasStalledDisk(storeID uint64) bool {
+	_, isStalled := m.stalledStores.Load(storeID)
+	return isStalled
+}
+
 // Run probes each peer on a goroutine of its own until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	var probers sync.WaitGroup
 	defer probers.Wait()
 	m.loadAgreement()
 	probers.Go(func() { m.saveAgreementRepeatedly(ctx) })
+	probers.Go(func() { m.saveAdoptedTopologies(ctx) })
 	cancels := map[string]context.CancelFunc{}
 	for {
 		current, replaced := m.options.Topology.Watch()
@@ -133,6 +145,24 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-replaced:
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// saveAdoptedTopologies does the probes' disk writes, so that a stalled disk delays none of them. It saves once more when ctx ends.
+func (m *Monitor) saveAdoptedTopologies(ctx context.Context) {
+	for isLast := false; !isLast; {
+		isLast = ctx.Err() != nil
+		_, replaced := m.options.Topology.Watch()
+		var retry <-chan time.Time
+		if err := m.options.Topology.Save(); err != nil {
+			m.options.Logger.Warn("the topology was not saved", "error", err)
+			retry = time.After(saveRetryInterval)
+		}
+		select {
+		case <-replaced:
+		case <-retry:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -211,7 +241,7 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if err != nil {
 		return nil, err
 	}
-	return report, m.options.Topology.Update(report.Topology)
+	return report, m.options.Topology.Adopt(report.Topology)
 }
 
 // sendTopology updates a store that may know none of the current stores, and so cannot ask them. A gateway or a replaced
@@ -249,6 +279,11 @@ func (m *Monitor) recordProbe(name string, sent time.Duration, sentOrigin int64,
 	if err == nil {
 		peer.Report, peer.checkedAt, peer.checkedOrigin = report, sent, sentOrigin
 		peer.clockSample.observe(report, sent, now)
+		if report.DiskStalled {
+			m.stalledStores.Store(report.Node.GetStoreId(), true)
+		} else {
+			m.stalledStores.Delete(report.Node.GetStoreId())
+		}
 	} else if changed && m.isOutvoted(&peer.clockSample, now) {
 		peer.clockSample = clockSample{}
 	}

@@ -119,3 +119,18 @@ func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) erro
 	}
 	return nil
 }
+
+// ListLaggingGroups returns the groups in which this store votes, and whose leader has not reported it as caught up.
+// A follower cannot tell that itself, because a leader tells it of no commit beyond its own log.
+func (m *Manager) ListLaggingGroups() (groups []int) {
+	view, storeID := m.buildView(), m.options.Self.StoreId
+	for _, status := range m.listReplicas() {
+		led := view.leaders[status.Group]
+		isPlaced := int(status.Group) < len(view.groups) && slices.Contains(view.groups[status.Group].StoreIds, storeID)
+		isLagging := led == nil && status.LeaderID != 0 || slices.Contains(led.GetLaggingIds(), storeID)
+		if isLagging && isPlaced && status.Verified && status.Configuration.HasVoter(storeID) && !status.IsLeader {
+			groups = append(groups, int(status.Group))
+		}
+	}
+	return groups
+}

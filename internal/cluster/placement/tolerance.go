@@ -14,6 +14,7 @@ func AssessFaultTolerance(status *tessalyv1.ClusterStatus) *tessalyv1.FaultToler
 	nodes, newest := map[string]*tessalyv1.NodeStatus{}, FindNewestReplicas(status.Nodes)
 	for _, node := range status.Nodes {
 		nodes[node.Name] = node
+		tolerance.PowerLoss = tolerance.PowerLoss && !node.GetStore().GetLacksVaultMajority()
 	}
 	for group, summary := range append([]*tessalyv1.GroupStatus{status.Metadata}, status.Shards...) {
 		voters := describeVoters(summary.Voters, nodes, uint32(group), newest[uint32(group)])
@@ -56,7 +57,7 @@ type groupVoters struct {
 	// nodes has nil for a voter that is no member.
 	nodes []*tessalyv1.NodeStatus
 	zones zoneMap
-	// The replying voters would answer a verification, and the working ones are those of them that have caught up.
+	// The replying voters would answer a verification, and the working ones are those of them that count toward commits and checks.
 	replying, working []uint64
 }
 
@@ -69,7 +70,8 @@ func describeVoters(names []string, nodes map[string]*tessalyv1.NodeStatus, grou
 		if position < 0 || store.DiskStalled || !store.Replicas[position].Verified {
 			continue
 		}
-		if voters.replying = append(voters.replying, uint64(index)); !IsCatchingUp(name, store.Replicas[position], newest) {
+		voters.replying = append(voters.replying, uint64(index))
+		if replica := store.Replicas[position]; !replica.InColdStartWait && !IsCatchingUp(name, replica, newest) {
 			voters.working = append(voters.working, uint64(index))
 		}
 	}

@@ -37,6 +37,8 @@ func TestFaultToleranceCountsOnlyConnectedVotersThatHaveCaughtUp(t *testing.T) {
 		"three healthy voters":                    {1, func(storeMap) {}, &tessalyv1.FaultTolerance{StoreCount: 1, Zone: true, PowerLoss: true}},
 		"needs a snapshot":                        {1, func(s storeMap) { s["c1"].Replicas[0].LastIndex = 1800 }, &tessalyv1.FaultTolerance{PowerLoss: true}},
 		"lags by few entries":                     {1, func(s storeMap) { s["a1"].Replicas[0].LaggingStores = []string{"c1"} }, &tessalyv1.FaultTolerance{PowerLoss: true}},
+		"cold-start wait":                         {1, func(s storeMap) { s["c1"].Replicas[0].InColdStartWait = true }, &tessalyv1.FaultTolerance{PowerLoss: true}},
+		"vault outage":                            {1, func(s storeMap) { s["c1"].LacksVaultMajority = true }, &tessalyv1.FaultTolerance{StoreCount: 1, Zone: true}},
 		"stalled disk":                            {1, func(s storeMap) { s["c1"].DiskStalled = true }, &tessalyv1.FaultTolerance{}},
 		"link of two followers, in one direction": {1, cutLinks(map[string][]string{"b1": {"c1"}}), &tessalyv1.FaultTolerance{}},
 		"one link of six voters":                  {2, cutLinks(map[string][]string{"a1": {"b1"}}), &tessalyv1.FaultTolerance{StoreCount: 1, PowerLoss: true}},

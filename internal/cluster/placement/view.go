@@ -112,7 +112,14 @@ func describeLedGroup(status multiraft.Status, placed []uint64) *nodepb.LedGroup
 	configuration := status.Configuration
 	members := slices.Concat(configuration.Voters, configuration.OutgoingVoters, configuration.Learners)
 	slices.Sort(members)
+	var laggingIDs []uint64
+	for _, follower := range status.Followers {
+		if !follower.CaughtUp {
+			laggingIDs = append(laggingIDs, follower.StoreID)
+		}
+	}
 	return &nodepb.LedGroup{
+		LaggingIds:   laggingIDs,
 		Group:        status.Group,
 		AppliedIndex: status.AppliedIndex,
 		MemberIds:    slices.Compact(members),
