@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 )
@@ -51,20 +52,21 @@ func setRestoreAction(app *application, command *cobra.Command, authority restor
 
 func newRestorePlanCommand(app *application) *cobra.Command {
 	var listsAccounts, allowsUncheckedImage bool
-	var diffPath string
+	var diffPath, jobID string
 	command := &cobra.Command{
 		Use:   "plan " + restoreUsage,
 		Short: "Show what a restore would change",
-		Long:  `Show what a restore would change, and write nothing. It needs only the vault operator's profile.`,
+		Long: `Show what a restore would change, and write nothing. It needs only the vault operator's profile. With --job instead
+of a range and a time, show what that job changes: the difference between its target time and its opening.`,
 		Example: `  tessaly restore plan --prefix payments/ --to '10m ago'
   tessaly restore plan --all --to 2027-01-07T14:30:00Z --changed-by client:cleanup --diff-file diff.jsonl`,
 	}
 	command.Flags().StringVar(&diffPath, "diff-file", "", "create this `file` with one JSON line for each record that changes, and who wrote it")
 	command.Flags().BoolVar(&listsAccounts, "list-accounts", false, "list every account that regains access")
 	registerUncheckedImageFlag(command, &allowsUncheckedImage)
-	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+	printPlan := func(ctx context.Context, s *restoreSession, specification *tessalyv1.RestoreSpecification) error {
 		s.allowsUncheckedImage = allowsUncheckedImage
-		request := &vaultv1.PlanRestoreRequest{Specification: restore.BuildSpecification(), ListAllRegrantedAccounts: listsAccounts}
+		request := &vaultv1.PlanRestoreRequest{Specification: specification, JobId: jobID, ListAllRegrantedAccounts: listsAccounts}
 		var output *restorePlanOutput
 		var err error
 		if diffPath == "" {
@@ -76,7 +78,11 @@ func newRestorePlanCommand(app *application) *cobra.Command {
 			return err
 		}
 		return app.printResult(output, output.printText)
+	}
+	setRestoreAction(app, command, vaultAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		return printPlan(ctx, s, restore.BuildSpecification())
 	})
+	addJobAlternative(app, command, &jobID, printPlan)
 	return command
 }
 
@@ -145,7 +151,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 	if err := checkNotCancelled(job); err != nil {
 		return err
 	}
-	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: job.GetSpecification()})
+	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: job.GetSpecification(), JobId: jobID})
 	if err != nil {
 		return err
 	}
@@ -210,6 +216,10 @@ func (s *restoreSession) applyRestore(ctx context.Context, restore client.Restor
 	}
 	jobID := opened.GetJobId()
 	s.app.printProgress("Opened job %s.", jobID)
+	if plan, err = s.confirmFencedPlan(ctx, jobID, restore.BuildSpecification(), plan); err != nil {
+		s.cancelRefusedRestore(context.WithoutCancel(ctx), jobID)
+		return nil, err
+	}
 	// The approval names the confirmed specification, not the one that the live cluster returned.
 	if err := s.approveRestore(ctx, jobID, restore.BuildSpecification(), plan); err != nil {
 		if getExitCode(err) != exitUnavailable {

@@ -24,11 +24,12 @@ type diffLine struct {
 	TokenID          string   `json:"token_id,omitempty"`
 	Writers          []string `json:"writers"`
 	IssuedBy         string   `json:"issued_by,omitempty"`
+	DescendsFrom     string   `json:"descends_from,omitempty"`
 	ChangedFields    []string `json:"changed_fields,omitempty"`
 	CurrentScopes    []string `json:"current_scopes,omitempty"`
 	RestoredScopes   []string `json:"restored_scopes,omitempty"`
 	RestoredDisabled bool     `json:"restored_disabled,omitempty"`
-	// UndoesOtherWriter is set if a writer is neither a restore nor named by --changed-by or --block.
+	// UndoesOtherWriter is set if a writer is not a restore, not named by --changed-by or --block, and not a credential of DescendsFrom.
 	UndoesOtherWriter bool `json:"undoes_other_writer"`
 }
 
@@ -82,10 +83,11 @@ func copyDiff(stream vaultv1.RestoreService_DiffRestoreClient, specification *te
 		for _, record := range message.GetRecords() {
 			if err := encoder.Encode(diffLine{
 				Action: record.GetAction(), Account: record.GetAccount(), TokenID: record.GetTokenId(), Writers: replaceNil(record.GetWriters()),
-				IssuedBy: record.GetIssuedBy(), ChangedFields: record.GetChangedFields(), CurrentScopes: record.GetCurrentScopes(),
+				IssuedBy: record.GetIssuedBy(), DescendsFrom: record.GetDescendsFrom(), ChangedFields: record.GetChangedFields(), CurrentScopes: record.GetCurrentScopes(),
 				RestoredScopes: record.GetRestoredScopes(), RestoredDisabled: record.GetRestoredDisabled(),
 				UndoesOtherWriter: slices.ContainsFunc(record.GetWriters(), func(writer string) bool {
-					return isOtherPrincipal(specification, writer) && !registry.IsRestorePrincipal(writer)
+					isDescendant := record.GetDescendsFrom() != "" && writer == record.GetIssuedBy()
+					return isOtherPrincipal(specification, writer) && !registry.IsRestorePrincipal(writer) && !isDescendant
 				}),
 			}); err != nil {
 				return nil, err

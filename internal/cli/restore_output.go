@@ -38,6 +38,8 @@ type restoreChangesOutput struct {
 }
 
 type restorePlanOutput struct {
+	// JobID is set if the plan compares the target time with that job's fences, and not with the present.
+	JobID string `json:"job_id,omitempty"`
 	restoreSpecificationOutput
 	restoreChangesOutput
 	KeptRevocationCount        uint64            `json:"kept_revocation_count"`
@@ -54,7 +56,10 @@ type restorePlanOutput struct {
 	StaleSince              timestamp               `json:"stale_since"`
 	EarlierWrites           *earlierWritesOutput    `json:"earlier_writes,omitempty"`
 	ReinstatedWrites        *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
-	listsAllAccounts        bool
+	// MatchedNothing is set if ChangedBy selects no record.
+	MatchedNothing   bool `json:"matched_nothing,omitempty"`
+	listsAllAccounts bool
+	ignoresJob       bool
 }
 
 type restoreOutput struct {
@@ -158,6 +163,8 @@ func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.Res
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
 		ReinstatedWrites: newReinstatedWritesOutput(plan), RemovedTokens: map[string]uint64{},
 	}
+	output.JobID, output.ignoresJob = plan.GetJobId(), plan.GetJobId() != request.GetJobId()
+	output.MatchedNothing = output.ChangedBy != "" && output.countRecords() == 0
 	maps.Copy(output.UndoneWrites, plan.GetUndoneWrites())
 	for issuer, count := range plan.GetRemovedTokens() {
 		if output.RemovedTokens[issuer] = count; isOtherPrincipal(request.GetSpecification(), issuer) {
@@ -188,6 +195,12 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 	o.ReinstatedWrites.printText(output)
 	reinstatedPrincipals := append(o.ReinstatedWrites.listPrincipals(), o.listPossiblyReinstatedPrincipals()...)
 	o.EarlierWrites.printText(output, reinstatedPrincipals, func(target timestamp) string { return "--to " + target.String() })
+	if o.MatchedNothing {
+		_, _ = fmt.Fprintln(output, "\nWarning: nothing matched; check the principal, the range and the time.")
+	}
+	if o.ignoresJob || o.JobID != "" && o.HistoryIncomplete {
+		_, _ = fmt.Fprintln(output, "\nThis plan may also count writes after the job's opening, which the job keeps.")
+	}
 	if o.HistoryIncomplete {
 		_, _ = fmt.Fprintln(output, "\nThe vault lacks some entries after the target time, so it may undercount revocations and writes. Every revocation stays.")
 	}

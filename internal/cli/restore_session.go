@@ -17,6 +17,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/vault/restore"
 )
 
@@ -140,6 +141,13 @@ func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMetho
 	}
 	if plan == nil {
 		return nil, nil, err
+	}
+	for _, principal := range registry.ListChangedByPrincipals(request.GetSpecification()) {
+		if plan.GetUndoneWrites()[principal] > 0 || plan.GetStaleSince() != nil {
+			continue
+		} else if err := source.requireKnownPrincipal(ctx, s.app.timeout, principal); err != nil {
+			return nil, nil, err
+		}
 	}
 	output = newRestorePlanOutput(request, plan)
 	output.EarlierWrites = findEarlierWrites(ctx, source, s.vault, request.GetSpecification())

@@ -36,6 +36,8 @@ type issuerRevocationOutput struct {
 	Tokens       []issuedTokenOutput `json:"tokens"`
 	Gaps         []eventGap          `json:"gaps"`
 	CommitTime   timestamp           `json:"commit_time"`
+	// MatchedNothing is set if the principal has issued no unexpired token since then.
+	MatchedNothing bool `json:"matched_nothing,omitempty"`
 }
 
 type issuedTokenOutput struct {
@@ -79,11 +81,21 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 		}
 		if err := r.revokeAll(ctx); err != nil {
 			return err
+		} else if err := r.reportEmptyResult(ctx); err != nil {
+			return err
 		} else if err := app.printResult(r.output, r.output.printText); err != nil || len(r.output.Gaps) == 0 {
 			return err
 		}
 		return withExitCode(exitUnavailable, errors.New("the vault lacks part of the interval, so the principal may have issued further tokens; see 'tessaly vault status'"))
 	})
+}
+
+// reportEmptyResult sets MatchedNothing, and fails if the principal is the cause.
+func (r *issuerRevocation) reportEmptyResult(ctx context.Context) error {
+	if r.output.MatchedNothing = r.output.TokenCount == 0 && len(r.output.Gaps) == 0; !r.output.MatchedNothing {
+		return nil
+	}
+	return r.vault.requireKnownPrincipal(ctx, r.app.timeout, r.flags.principal)
 }
 
 // requireWithdrawnPrincipal fails while the principal can issue more tokens.
@@ -197,6 +209,9 @@ func (o issuerRevocationOutput) printText(output io.Writer) {
 		_, _ = fmt.Fprintf(output, "Would revoke %d tokens\n", o.TokenCount)
 	} else {
 		_, _ = fmt.Fprintf(output, "Revoked %d tokens\n", o.RevokedCount)
+	}
+	if o.MatchedNothing {
+		_, _ = fmt.Fprintln(output, "Nothing matched: the principal has issued no unexpired token since that time.")
 	}
 	printFields(output, field{"issued by", o.Principal}, field{"since", o.Since.String()}, field{"commit_time", o.CommitTime.String()})
 	printRestoreList(output, []string{"SHARD WITH A GAP", "REASON", "START", "END"}, 0, convertAll(o.Gaps, func(gap eventGap) []string {

@@ -2,8 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,7 +19,11 @@ import (
 const (
 	maxCachedPrincipals = 100_000
 	principalsPerCall   = 5000
+	// otherCopiesTimeout bounds the wait for further copies after an incomplete answer.
+	otherCopiesTimeout = 2 * time.Second
 )
+
+var errUnknownPrincipal = errors.New("the vault's history has neither a write of it nor its token")
 
 // principalAccounts caches the accounts of the principals that are tokens.
 type principalAccounts struct {
@@ -39,13 +47,53 @@ func (p *principalAccounts) load(ctx context.Context, principals []string) {
 	})
 	slices.Sort(missing)
 	for chunk := range slices.Chunk(slices.Compact(missing), principalsPerCall) {
-		found, _ := callFirstCopy(ctx, p.vault, p.timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.PrincipalAccounts, error) {
-			return vaultv1.NewEventServiceClient(connection).FindPrincipalAccounts(ctx, &vaultv1.FindPrincipalAccountsRequest{Principals: chunk})
-		})
-		for principal, account := range found.GetAccounts() {
-			p.accounts[principal] = account
-		}
+		maps.Copy(p.accounts, p.findAccounts(ctx, chunk))
 	}
+}
+
+// findAccounts merges the copies' answers until they are complete, because the first to answer may not have archived an issuance yet.
+func (p *principalAccounts) findAccounts(ctx context.Context, principals []string) map[string]string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	accounts := map[string]string{}
+	_, _ = callFirstCopy(ctx, p.vault, p.timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (none struct{}, err error) {
+		found, err := vaultv1.NewEventServiceClient(connection).FindPrincipalAccounts(ctx, &vaultv1.FindPrincipalAccountsRequest{Principals: principals})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if maps.Copy(accounts, found.GetAccounts()); err == nil && len(accounts) < len(principals) {
+			time.AfterFunc(otherCopiesTimeout, cancel)
+			return none, errUnknownPrincipal
+		}
+		return none, err
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	return maps.Clone(accounts)
+}
+
+// requireKnownPrincipal refuses a principal that is no archived token and has no archived write, because a command that
+// selects by it would succeed and do nothing. It accepts one if no copy with a complete history answers.
+func (c *vaultClient) requireKnownPrincipal(ctx context.Context, timeout time.Duration, principal string) error {
+	var isUnknown atomic.Bool
+	_, err := callFirstCopy(ctx, c, timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (none struct{}, err error) {
+		found, err := vaultv1.NewEventServiceClient(connection).FindPrincipalAccounts(ctx, &vaultv1.FindPrincipalAccountsRequest{Principals: []string{principal}})
+		if err != nil || len(found.GetAccounts()) > 0 {
+			return none, err
+		}
+		// No difference between the clocks may hide the newest write.
+		request := &vaultv1.GetTimelineRequest{EndSecond: time.Now().AddDate(1, 0, 0).Unix(), Principal: principal}
+		timeline, err := vaultv1.NewAuditServiceClient(connection).GetTimeline(ctx, request)
+		if err != nil || len(timeline.GetSeries()) > 0 {
+			return none, err
+		}
+		isUnknown.CompareAndSwap(false, !timeline.GetHasGap())
+		return none, errUnknownPrincipal
+	})
+	if err == nil || !isUnknown.Load() {
+		return nil
+	}
+	return withExitCode(exitFailure, fmt.Errorf("nothing matched principal=%s: %w; check for a typing error", principal, errUnknownPrincipal))
 }
 
 func (p *principalAccounts) get(principal string) string { return p.accounts[principal] }

@@ -1,12 +1,15 @@
 package restore
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/vault/history"
 )
 
 // DiffFunc receives the records that a plan changes. The shards call it concurrently.
@@ -18,9 +21,11 @@ func (p *planner) describeStep(ctx context.Context, account *accountChanges, s s
 	if removal := s.message.GetRemoveToken(); removal != nil {
 		if diff.IssuedBy, err = p.findIssuer(ctx, account.name, s.change); err != nil {
 			return err
+		} else if diff.DescendsFrom, err = p.findNamedAncestorIssuer(ctx, account.name, s.change, diff.GetIssuedBy()); err != nil {
+			return err
 		}
 		diff.Action, diff.TokenId = "remove", token.ID(removal.GetTokenId()).String()
-		addWriteCount(p.plan.GetRemovedTokens(), diff.GetIssuedBy(), 1)
+		addWriteCount(p.plan.GetRemovedTokens(), cmp.Or(diff.GetDescendsFrom(), diff.GetIssuedBy()), 1)
 	}
 	if p.visitDiff == nil {
 		return nil
@@ -74,11 +79,48 @@ func (p *planner) findIssuer(ctx context.Context, name string, change *rowChange
 	if change.liveOperation.IsIssuance() {
 		return change.livePrincipal, nil
 	}
-	for version, err := range p.shard.ScanKeyHistory(ctx, logentry.TokenKey(logentry.KindToken, name, change.key.UID, change.key.TokenID)) {
+	issuance, err := p.findIssuance(ctx, name, change.key.UID, change.key.TokenID)
+	return issuance.Principal, err
+}
+
+// findIssuance returns the zero Version if the history lacks the token's issuance.
+func (p *planner) findIssuance(ctx context.Context, name string, uid uint64, id token.ID) (history.Version, error) {
+	for version, err := range p.shard.ScanKeyHistory(ctx, logentry.TokenKey(logentry.KindToken, name, uid, id)) {
 		if err != nil {
-			return "", err
+			return history.Version{}, err
 		} else if !version.Deleted && version.Operation.IsIssuance() {
-			return version.Principal, nil
+			return *version, nil
+		}
+	}
+	return history.Version{}, nil
+}
+
+// findNamedAncestorIssuer returns RecordDiff.DescendsFrom. An ancestor from before the target time does not count, because
+// a stolen provisioner has then issued it for a legitimate workload.
+func (p *planner) findNamedAncestorIssuer(ctx context.Context, name string, change *rowChange, issuer string) (string, error) {
+	blocked := p.request.GetSpecification().GetBlockedPrincipals()
+	isNamed := func(principal string) bool {
+		return slices.Contains(p.principals, principal) || slices.Contains(blocked, principal)
+	}
+	if len(p.principals)+len(blocked) == 0 || isNamed(issuer) || p.usesLiveRows {
+		return "", nil
+	}
+	var row logentry.TokenRow
+	if err := row.UnmarshalVT(change.liveValue); err != nil {
+		return "", fmt.Errorf("decode archived row of token_id=%s: %w", change.key.TokenID, err)
+	}
+	for _, id := range row.ListAncestors() {
+		if _, isCached := p.ancestorIssuers[id]; !isCached {
+			issuance, err := p.findIssuance(ctx, name, change.key.UID, id)
+			if err != nil {
+				return "", err
+			} else if issuance.Sequence <= p.targetSequence {
+				issuance.Principal = ""
+			}
+			p.ancestorIssuers[id] = issuance.Principal
+		}
+		if isNamed(p.ancestorIssuers[id]) {
+			return p.ancestorIssuers[id], nil
 		}
 	}
 	return "", nil

@@ -41,6 +41,25 @@ func (m *Manager) readJobs(ctx context.Context, jobID string) ([]*logentry.Resto
 	return jobs, err
 }
 
+// readFencedJobs is readJobs for a job that every shard has opened with exactly this specification, and none has cancelled.
+func (m *Manager) readFencedJobs(ctx context.Context, jobID string, specification *tessalyv1.RestoreSpecification) ([]*logentry.RestoreJobRow, error) {
+	jobs, err := m.readJobs(ctx, jobID)
+	if err != nil {
+		return nil, err
+	}
+	for shard, job := range jobs {
+		switch {
+		case job == nil:
+			return nil, newPreconditionError("restore job=%s is not open on shard=%d; open it again or cancel it", jobID, shard)
+		case job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_CANCELLED:
+			return nil, newPreconditionError("restore job=%s was cancelled: %s", jobID, job.GetCancelReason())
+		case !proto.Equal(job.GetSpecification(), specification):
+			return nil, newPreconditionError("restore job=%s has specification {%v} on shard=%d, expected {%v}", jobID, job.GetSpecification(), shard, specification)
+		}
+	}
+	return jobs, nil
+}
+
 // GetRestore returns a job's status on the live cluster.
 func (m *Manager) GetRestore(ctx context.Context, jobID string) (*tessalyv1.RestoreStatus, error) {
 	jobs, err := m.readJobs(ctx, jobID)
@@ -70,7 +89,7 @@ func (m *Manager) CancelRestore(ctx context.Context, jobID, operator string) (*t
 // error wraps history.ErrNotCovered if the history of a shard does not cover the target time.
 func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRestoreRequest, operator string) error {
 	defer m.retainTargetTime(request)()
-	jobs, err := m.readJobs(ctx, request.GetJobId())
+	jobs, err := m.readFencedJobs(ctx, request.GetJobId(), request.GetSpecification())
 	if err != nil {
 		return err
 	}
@@ -79,15 +98,7 @@ func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRe
 		ApprovedBy: operator, ApproveTime: timestamppb.New(m.options.Clock.Now()), PlannedChanges: request.GetPlannedChanges(),
 		RequiresCheckedImages: !request.GetAllowUncheckedImage(),
 	}
-	for shard, job := range jobs {
-		switch {
-		case job == nil:
-			return newPreconditionError("restore job=%s is not open on shard=%d; open it again or cancel it", request.GetJobId(), shard)
-		case job.GetState() == tessalyv1.RestoreState_RESTORE_STATE_CANCELLED:
-			return newPreconditionError("restore job=%s was cancelled: %s", request.GetJobId(), job.GetCancelReason())
-		case !proto.Equal(job.GetSpecification(), request.GetSpecification()):
-			return newPreconditionError("restore job=%s has specification {%v} on shard=%d, expected {%v}", request.GetJobId(), job.GetSpecification(), shard, request.GetSpecification())
-		}
+	for _, job := range jobs {
 		approval.FenceSequences = append(approval.FenceSequences, job.GetFenceSequence())
 	}
 	if err := m.prepareShards(ctx, jobs, request); err != nil || request.GetValidateOnly() {

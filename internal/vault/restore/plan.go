@@ -26,7 +26,12 @@ const MaxPlanSize = 1 << 30
 // PlanRestore counts what a restore would change on this node's shards. It reads no document. The error wraps
 // history.ErrNotCovered if the history of a shard does not cover the target time. visitDiff may be nil.
 func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest, visitDiff DiffFunc) (*vaultv1.RestorePlan, error) {
-	if _, err := m.getShardCount(); err != nil {
+	shardCount, err := m.getShardCount()
+	jobs := make([]*logentry.RestoreJobRow, shardCount)
+	if err == nil && request.GetJobId() != "" {
+		jobs, err = m.readFencedJobs(ctx, request.GetJobId(), request.GetSpecification())
+	}
+	if err != nil {
 		return nil, err
 	}
 	shards := m.options.Archive.ListShards()
@@ -35,7 +40,7 @@ func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreR
 	group.SetLimit(maxParallelShards)
 	for index, shard := range shards {
 		group.Go(func() (err error) {
-			plans[index], err = m.planShard(ctx, shard, request, visitDiff)
+			plans[index], err = m.planShard(ctx, shard, jobs[shard.GetNumber()], request, visitDiff)
 			return err
 		})
 	}
@@ -45,7 +50,9 @@ func (m *Manager) PlanRestore(ctx context.Context, request *vaultv1.PlanRestoreR
 	return MergePlans(request, plans), nil
 }
 
-func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *vaultv1.PlanRestoreRequest, visitDiff DiffFunc) (*vaultv1.RestorePlan, error) {
+// planShard compares the target time with the fence of job, or with the present if job is nil.
+func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *logentry.RestoreJobRow, request *vaultv1.PlanRestoreRequest, visitDiff DiffFunc,
+) (*vaultv1.RestorePlan, error) {
 	c, err := newComparison(ctx, shard, request.GetSpecification(), request.GetAllowUncheckedImage())
 	if err != nil {
 		return nil, err
@@ -59,17 +66,21 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, request *
 	} else if live.GetCommitTime() > position.GetCommitTime() {
 		position = live
 	}
-	if err := c.selectState(ctx, m.options.FindLeader, position); err != nil {
+	compared := position
+	if job != nil {
+		compared, plan.JobId = getFencePosition(job), job.GetJobId()
+	}
+	if err := c.selectState(ctx, m.options.FindLeader, compared); err != nil {
 		return nil, err
 	}
-	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(position.GetSequence())
+	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(compared.GetSequence())
 	plan.MayLackRevocations = c.mayLackRevocations()
 	recovery, err := shard.ReadRecovery(ctx, c.getLastSequence())
 	if err != nil {
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
-	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff}
+	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff, ancestorIssuers: map[token.ID]string{}}
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
 		return nil, err
 	}
@@ -103,6 +114,8 @@ type planner struct {
 	plan      *vaultv1.RestorePlan
 	visitDiff DiffFunc
 	wildcards map[token.Digest]*logentry.RevocationRow
+	// ancestorIssuers caches, for the current account, who issued an ancestor after the target time.
+	ancestorIssuers map[token.ID]string
 }
 
 func (p *planner) planChanges(ctx context.Context) error {
@@ -137,6 +150,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	if err := p.restrictBlockedAccount(account); err != nil {
 		return err
 	}
+	clear(p.ancestorIssuers)
 	hasSteps, grantsAccess := false, false
 	err := p.emitSteps(ctx, account, func(s step) error {
 		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(account.blockedUIDs, restoration.GetAccountUid()) {
@@ -243,7 +257,11 @@ func (c *comparison) countRevocations(ctx context.Context) (count uint64, err er
 // MergePlans returns the sum of the plans of disjoint sets of shards.
 func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
 	total := newPlan()
+	total.JobId = request.GetJobId()
 	for _, part := range parts {
+		if part.GetJobId() != request.GetJobId() {
+			total.JobId = ""
+		}
 		registry.AddRestoreReport(total.GetChanges(), part.GetChanges())
 		total.KeptRevocationCount += part.GetKeptRevocationCount()
 		addRegrantedAccounts(total, request, part.GetRegrantedAccountCount(), part.GetRegrantedAccounts()...)
