@@ -25,7 +25,7 @@ const (
 	maxEmptyBodies = 3
 )
 
-var errShortBody = errors.New("the response ended before its declared length")
+var errShortBody = errors.New("the response ended before the requested range")
 
 // S3 stores objects in a bucket under COMPLIANCE Object Lock, which binds every principal, root included.
 //
@@ -98,21 +98,33 @@ func (s *S3) readRange(ctx context.Context, object Object, buffer []byte, offset
 	}
 }
 
-// readBody makes one request, and takes truncation from the declared length.
+// readBody makes one request, and takes truncation from the declared size. A server may answer with other bounds than the
+// requested ones, such as those of the whole object (RFC 9110, section 14.2).
 func (s *S3) readBody(ctx context.Context, object Object, buffer []byte, offset int64) (count int, err error) {
-	options := minio.GetObjectOptions{VersionID: object.Version}
-	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+	options, end := minio.GetObjectOptions{VersionID: object.Version}, offset+int64(len(buffer))
+	if err := options.SetRange(offset, end-1); err != nil {
 		return 0, err
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
+	body, info, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+object.Name, options)
 	if err != nil {
 		return 0, err
 	}
 	defer body.Close()
-	if info.Size >= 0 && info.Size < int64(len(buffer)) {
+	start, size := int64(0), info.Size
+	if contentRange := header.Get("Content-Range"); contentRange != "" {
+		// The size may be "*", which leaves it unknown.
+		size = -1
+		if fieldCount, _ := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &start, new(int64), &size); fieldCount < 2 || start < 0 || start > offset {
+			return 0, fmt.Errorf("the response has content_range=%q, expected one that includes offset=%d", contentRange, offset)
+		}
+	}
+	if size >= 0 && size < end {
 		return 0, ErrTruncated
 	}
-	if count, err = io.ReadFull(body, buffer); errors.Is(err, io.ErrUnexpectedEOF) {
+	if _, err = io.CopyN(io.Discard, body, offset-start); err == nil {
+		count, err = io.ReadFull(body, buffer)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		err = errShortBody
 	}
 	return count, err
