@@ -14,7 +14,7 @@ After a failed request a listing decides, since servers may differ in their answ
 A deletion always lists first, because deleting an unknown version succeeds.
 
 **Locks.** The lock pass trusted each manifest's initial lock, which a copy may lack. The first pass of a process now continues up to a segment that has its signed ID.
-So it repeats after each restart until the copied objects expire, and it misses objects that are copied into a bucket which still has its own older ones. A signed storage location would end both, at the cost of a format change.
+So it repeats after each restart until the copied objects expire, and it misses objects that are copied into a bucket which still has its own older ones. A signed storage location would end both, at the cost of a format change. [A later fix](bug-copied-objects-stayed-unlocked.md) ended both without one.
 
 **Wrong guess.** That any writer may change GOVERNANCE to COMPLIANCE. MinIO refuses it without the bypass flag.
 

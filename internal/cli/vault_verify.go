@@ -26,6 +26,7 @@ type vaultVerifiedCopyOutput struct {
 	SegmentCount         int64                     `json:"segment_count"`
 	SegmentBytes         int64                     `json:"segment_bytes"`
 	RepairedIndexRecords int64                     `json:"repaired_index_records"`
+	UnlockedObjectCount  int64                     `json:"unlocked_object_count"`
 	Damage               []vaultDamageOutput       `json:"damage"`
 	Gaps                 []vaultGapOutput          `json:"gaps"`
 	Heads                []vaultVerifiedHeadOutput `json:"heads"`
@@ -53,10 +54,12 @@ func newVaultVerifyCommand(app *application) *cobra.Command {
 code 1 if anything is damaged. --timeout does not apply: the whole history is read.
 
 A running node also compares its index, signs what it has lost, and refills that from the stores or another
-copy; 'tessaly vault status' shows the gap until then.
+copy; 'tessaly vault status' shows the gap until then. It locks each object of a bucket whose lock is absent or
+too short, and the exit code is then 1 too.
 
 --offline reads the storage and keys that one node's --config names. It changes nothing, and needs no
-certificate and no running process.`,
+certificate and no running process. It only counts unlocked objects, because a copied bucket has no locks until
+its node starts.`,
 		Example: `  tessaly vault verify
   tessaly vault verify --offline --config /etc/tessaly/vault.toml`,
 		Args: cobra.NoArgs,
@@ -67,7 +70,7 @@ certificate and no running process.`,
 					return err
 				}
 				response, err := vault.VerifyOffline(command.Context(), configuration)
-				return app.reportVerification([]copyResult[*vaultv1.VerifyResponse]{{configuration.GetSelf().Zone, response, err}})
+				return app.reportVerification([]copyResult[*vaultv1.VerifyResponse]{{configuration.GetSelf().Zone, response, err}}, false)
 			}
 			client, err := app.openVaultClient(copyName)
 			if err != nil {
@@ -76,7 +79,7 @@ certificate and no running process.`,
 			defer client.Close()
 			return app.reportVerification(callVaultCopies(command.Context(), client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.VerifyResponse, error) {
 				return vaultv1.NewVaultServiceClient(connection).Verify(ctx, &vaultv1.VerifyRequest{})
-			}))
+			}), true)
 		},
 	}
 	command.Flags().BoolVar(&offline, "offline", false, "read one node's storage directly")
@@ -85,12 +88,14 @@ certificate and no running process.`,
 	return command
 }
 
-func (app *application) reportVerification(results []copyResult[*vaultv1.VerifyResponse]) error {
+func (app *application) reportVerification(results []copyResult[*vaultv1.VerifyResponse], requiresLocks bool) error {
 	output := vaultVerifyOutput{Copies: convertAll(results, newVaultVerifiedCopyOutput)}
 	var failure error
 	for index, verified := range output.Copies {
 		if failure = cmp.Or(failure, results[index].err); len(verified.Damage) > 0 || verified.RepairedIndexRecords > 0 {
 			failure = errors.New("verification found damage")
+		} else if requiresLocks && verified.UnlockedObjectCount > 0 {
+			failure = cmp.Or(failure, errors.New("verification found unlocked objects, and has locked them"))
 		}
 	}
 	output.Intact = failure == nil
@@ -105,6 +110,7 @@ func newVaultVerifiedCopyOutput(result copyResult[*vaultv1.VerifyResponse]) vaul
 		output.SegmentCount += shard.GetSegmentCount()
 		output.SegmentBytes += shard.GetSegmentBytes()
 		output.RepairedIndexRecords += shard.GetRepairedIndexRecords()
+		output.UnlockedObjectCount += shard.GetUnlockedObjectCount()
 		output.Gaps = append(output.Gaps, convertAll(shard.GetGaps(), newVaultGapOutput)...)
 		output.Heads = append(output.Heads, vaultVerifiedHeadOutput{
 			Shard: shard.GetShard(), LastManifest: shard.GetLastManifest(), Sequence: shard.GetArchivedSequence(), Hash: hex.EncodeToString(shard.GetHash()),
@@ -124,6 +130,9 @@ func (o vaultVerifyOutput) print(output io.Writer) {
 		}
 		fmt.Fprintf(output, "copy %s: %d intact segments (%d bytes) in %d shards, %d damaged objects, %d index records repaired, %d gaps\n",
 			escapeControls(verified.Copy), verified.SegmentCount, verified.SegmentBytes, len(verified.Heads), len(verified.Damage), verified.RepairedIndexRecords, len(verified.Gaps))
+		if verified.UnlockedObjectCount > 0 {
+			fmt.Fprintf(output, "copy %s: %d objects had no lock for the whole retention\n", escapeControls(verified.Copy), verified.UnlockedObjectCount)
+		}
 		printTable(output, nil, convertAll(verified.Damage, func(damage vaultDamageOutput) []string { return []string{damage.Object, damage.Message} }))
 		printVaultGaps(output, verified.Gaps)
 	}

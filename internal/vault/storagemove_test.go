@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/vault"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/objectstore/objectstoretest"
 	"github.com/tessaly/registry/internal/vault/retention"
@@ -95,6 +96,46 @@ func TestMovedObjectsAreReadLockedAndHeld(t *testing.T) {
 			waitUntilLockedAndHeld(t, server.Client, destination.Bucket)
 		})
 	}
+}
+
+// copyObjects stops node a1, and gives it a destination that has all of its objects. Those that it copies have no lock.
+func (h *harness) copyObjects(client *minio.Client, destination setup.S3Storage) {
+	h.stops["a1"]()
+	for name, content := range h.readObjects() {
+		if _, err := client.StatObject(h.Context(), destination.Bucket, "a/"+name, minio.StatObjectOptions{}); err != nil {
+			_, err := client.PutObject(h.Context(), destination.Bucket, "a/"+name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+			require.NoError(h, err)
+		}
+	}
+	h.configs["a1"].Storage.S3 = destination
+}
+
+func (h *harness) countUnlockedObjects() (count int64) {
+	response, err := vault.VerifyOffline(h.Context(), h.configs["a1"])
+	require.NoError(h, err)
+	for _, shard := range response.GetShards() {
+		count += shard.GetUnlockedObjectCount()
+	}
+	return count
+}
+
+func TestObjectsThatAreCopiedIntoABucketWithOlderOnesAreLocked(t *testing.T) {
+	server := objectstoretest.StartMinIO(t)
+	original := createBucketStorage(t, server)
+	h := startOnlyCopy(t, original)
+	require.Zero(t, h.countUnlockedObjects())
+	h.copyObjects(server.Client, createBucketStorage(t, server))
+	h.start("a1")
+	h.writeSegment(10, "a1")
+	h.copyObjects(server.Client, original)
+	require.Positive(t, h.countUnlockedObjects())
+
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	_, err := h.getClient("a1").AddLegalHold(t.Context(), &vaultv1.LegalHoldRequest{Name: "case"})
+	require.NoError(t, err)
+	waitUntilLockedAndHeld(t, server.Client, original.Bucket)
+	require.Zero(t, h.countUnlockedObjects())
 }
 
 func waitUntilLockedAndHeld(t *testing.T, client *minio.Client, bucket string) {

@@ -58,6 +58,7 @@ func describeVerifications(verifications []history.Verification) *vaultv1.Verify
 			ArchivedSequence: verification.Head.GetSequence(), Hash: verification.Head.GetHash(),
 			SegmentCount: verification.SegmentCount, SegmentBytes: verification.SegmentBytes,
 			Gaps: describeGaps(verification.Shard, verification.Gaps), RepairedIndexRecords: verification.RepairedIndexRecords,
+			UnlockedObjectCount: verification.UnlockedObjectCount,
 		}
 		for _, damage := range verification.Damage {
 			shard.Damage = append(shard.Damage, &vaultv1.Damage{Object: damage.Object, Message: damage.Err.Error()})

@@ -38,6 +38,15 @@ func (s *lockingStore) ExtendLock(_ context.Context, object objectstore.Object, 
 	return nil
 }
 
+func (s *lockingStore) CheckLock(_ context.Context, object objectstore.Object, retainUntil time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.locks[object.Name].Before(retainUntil) {
+		return objectstore.ErrUnlocked
+	}
+	return nil
+}
+
 func (s *lockingStore) DeleteExpired(ctx context.Context, object objectstore.Object) error {
 	if s.locks[object.Name].After(s.getTime()) {
 		return objectstore.ErrLocked

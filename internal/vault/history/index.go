@@ -63,9 +63,11 @@ const (
 	counterIndexedManifest
 	// counterFiledManifest is the last manifest whose records may have moved to an index file.
 	counterFiledManifest
-	// counterLockCursor and counterHoldCursor each hold a passCursor.
-	counterLockCursor
+	// The lock cursor of 61c3ceb4, which could pass unlocked objects.
+	_
+	// counterHoldCursor and counterLockCursor each hold a passCursor.
 	counterHoldCursor
+	counterLockCursor
 )
 
 const (

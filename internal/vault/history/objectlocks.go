@@ -92,20 +92,13 @@ func (l *lockExtender) lockManifest(ctx context.Context, state *vaultpb.ShardSta
 	return result, ignoreDamage(err)
 }
 
-// extendManifestLocks locks a manifest and its segment, or reports that their initial lock suffices. Objects that were
-// copied from another store may lack that lock, so the first pass continues up to a segment with its signed version ID.
+// extendManifestLocks locks a manifest and its segment, or reports that their initial lock suffices. Any object may have been
+// copied from another store without that lock, so the first pass of a process relies only on its cursor.
 func (l *lockExtender) extendManifestLocks(ctx context.Context, manifest *signedManifest, duration time.Duration) (suffices bool, err error) {
 	now, _ := l.chain.guard.Observe()
 	lockTime := retention.ComputeLockTime(time.Unix(0, manifest.GetCreateTime()), now, duration)
-	if lockTime.UnixNano() <= manifest.GetRetainUntil() && manifest.GetCreateTime() <= now.UnixNano() {
-		if l.lockedRetention != 0 {
-			return true, nil
-		} else if descriptor := manifest.GetSegment(); descriptor != nil {
-			stored, _, err := l.options.Store.Stat(ctx, locateSegmentObject(descriptor))
-			if err == nil && stored.Version == descriptor.GetObjectVersion() {
-				return true, nil
-			}
-		}
+	if l.lockedRetention != 0 && lockTime.UnixNano() <= manifest.GetRetainUntil() && manifest.GetCreateTime() <= now.UnixNano() {
+		return true, nil
 	}
 	return false, l.chain.visitObjects(manifest, func(object objectstore.Object) error { return l.options.Store.ExtendLock(ctx, object, lockTime) })
 }

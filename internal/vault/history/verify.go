@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -33,10 +34,12 @@ type Verification struct {
 	Gaps []Gap
 	// RepairedIndexRecords counts the index records that were missing or differed from the signed data, and one for each rebuilt index file.
 	RepairedIndexRecords int64
+	// UnlockedObjectCount counts the needed objects whose lock was absent or too short.
+	UnlockedObjectCount int64
 }
 
 // Verify reads every finalized object of the node's shards and compares the index with it. It rewrites wrong index
-// records, and signs the loss of damaged objects, which leaves gaps for ingest to backfill. It first retries the lost ones.
+// records, sets missing locks, and signs the loss of damaged objects, which leaves gaps for ingest to backfill. It first retries the lost ones.
 func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 	shards := a.ListShards()
 	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) {
@@ -64,7 +67,10 @@ func VerifyOffline(ctx context.Context, options Options) ([]Verification, error)
 		audit := &auditor{options: &options, shard: shards[index], state: tail.newest.GetState(), checkSegment: func(descriptor *vaultpb.Segment) error {
 			return options.scanSegment(ctx, descriptor, func(decodedFrame) error { return nil })
 		}}
-		return audit.verifyChain(ctx, tail.getLastNumber())
+		locks := audit.checkLocks(ctx, time.Now(), false)
+		result, err := audit.verifyChain(ctx, tail.getLastNumber())
+		result.UnlockedObjectCount = locks.unlockedCount
+		return result, err
 	})
 }
 
@@ -133,14 +139,20 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 		return Verification{}, err
 	}
 	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
+	now, _ := v.chain.guard.Observe()
+	locks, selectAll := audit.checkLocks(ctx, now, true), func(*intervalFile) bool { return true }
 	result, err := audit.verifyChain(ctx, last)
 	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
 		err = v.recordDamage(ctx, audit)
 	}
 	if err == nil {
-		repairedCount, err = v.verifyFiles(ctx, func(*intervalFile) bool { return true })
+		repairedCount, err = v.verifyFiles(ctx, selectAll)
 		result.RepairedIndexRecords += repairedCount
 	}
+	if err == nil {
+		err = locks.checkFiles(ctx, v.segments.listFiles(), selectAll)
+	}
+	result.UnlockedObjectCount = locks.unlockedCount
 	return result, err
 }
 
@@ -163,13 +175,22 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 	count := min(uint64(v.dueManifestCount), last+1-first, maxManifestsPerStep)
 	var repairedCount int64
 	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
+	now, _ := v.chain.guard.Observe()
+	locks := audit.checkLocks(ctx, now, true)
 	if err = audit.run(ctx, first, first+count-1); err == nil && len(audit.damage) > 0 {
 		err = v.recordPartialAudit(ctx, audit, last)
 	}
+	isSelected := func(file *intervalFile) bool {
+		return first <= file.Interval.GetLastManifest() && file.Interval.GetLastManifest() < first+count
+	}
 	if err == nil {
-		_, err = v.verifyFiles(ctx, func(file *intervalFile) bool {
-			return first <= file.Interval.GetLastManifest() && file.Interval.GetLastManifest() < first+count
-		})
+		_, err = v.verifyFiles(ctx, isSelected)
+	}
+	if err == nil {
+		err = locks.checkFiles(ctx, v.segments.listFiles(), isSelected)
+	}
+	if locks.unlockedCount > 0 {
+		v.logger.Warn("locked objects whose lock was absent or too short", "object_count", locks.unlockedCount)
 	}
 	if repairedCount > 0 {
 		v.logger.Error("repaired index records", "record_count", repairedCount)

@@ -189,6 +189,9 @@ func (d *Directory) readDirectory(directory string) ([]string, error) {
 // ExtendLock does nothing, because Directory records no lock.
 func (d *Directory) ExtendLock(context.Context, Object, time.Time) error { return nil }
 
+// CheckLock does nothing, for the same reason.
+func (d *Directory) CheckLock(context.Context, Object, time.Time) error { return nil }
+
 // SetLegalHold does nothing, for the same reason.
 func (d *Directory) SetLegalHold(context.Context, Object, bool) error { return nil }
 

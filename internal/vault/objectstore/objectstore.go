@@ -22,6 +22,8 @@ var (
 	ErrUnreadable = errors.New("object is unreadable")
 	// ErrLocked is returned by DeleteExpired while the back end still enforces the object's lock.
 	ErrLocked = errors.New("object is locked")
+	// ErrUnlocked is returned by CheckLock if somebody could delete the object too early.
+	ErrUnlocked = errors.New("object is not locked")
 )
 
 // Object identifies one version of a name. Names are slash-separated relative paths.
@@ -58,6 +60,8 @@ type Store interface {
 	List(ctx context.Context, prefix, after string, visit func(name string) (more bool)) error
 	// ExtendLock locks the object until at least retainUntil. An earlier time changes nothing.
 	ExtendLock(ctx context.Context, object Object, retainUntil time.Time) error
+	// CheckLock returns ErrUnlocked if the back end has locks, and the object's is absent, removable or ends before retainUntil.
+	CheckLock(ctx context.Context, object Object, retainUntil time.Time) error
 	// SetLegalHold forbids the deletion of the object, whatever its lock, until a call with isHeld false.
 	// A hold that another party had set before stays.
 	SetLegalHold(ctx context.Context, object Object, isHeld bool) error

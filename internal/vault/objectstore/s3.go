@@ -166,6 +166,20 @@ func (s *S3) ExtendLock(ctx context.Context, object Object, retainUntil time.Tim
 	return nil
 }
 
+// CheckLock implements Store.
+func (s *S3) CheckLock(ctx context.Context, object Object, retainUntil time.Time) error {
+	if err := s.applyToVersion(ctx, object, func(object Object) error {
+		mode, lockTime, err := s.getLock(ctx, object)
+		if err == nil && (mode != minio.Compliance || lockTime.Before(retainUntil)) {
+			return ErrUnlocked
+		}
+		return err
+	}); err != nil {
+		return fmt.Errorf("check lock: name=%s: %w", object.Name, err)
+	}
+	return nil
+}
+
 // SetLegalHold implements Store. An object has one hold for all parties, so holdTag records that this one set it. The
 // tag is written before the hold and removed after it, which makes an interrupted call safe to repeat.
 func (s *S3) SetLegalHold(ctx context.Context, object Object, isHeld bool) error {

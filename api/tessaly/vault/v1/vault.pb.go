@@ -799,8 +799,10 @@ type ShardVerification struct {
 	// Every gap, those that the damage causes included.
 	Gaps                 []*Gap `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	RepairedIndexRecords int64  `protobuf:"varint,9,opt,name=repaired_index_records,json=repairedIndexRecords,proto3" json:"repaired_index_records,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The needed objects of a bucket whose lock was absent or too short. A running node has locked them.
+	UnlockedObjectCount int64 `protobuf:"varint,10,opt,name=unlocked_object_count,json=unlockedObjectCount,proto3" json:"unlocked_object_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardVerification) Reset() {
@@ -892,6 +894,13 @@ func (x *ShardVerification) GetGaps() []*Gap {
 func (x *ShardVerification) GetRepairedIndexRecords() int64 {
 	if x != nil {
 		return x.RepairedIndexRecords
+	}
+	return 0
+}
+
+func (x *ShardVerification) GetUnlockedObjectCount() int64 {
+	if x != nil {
+		return x.UnlockedObjectCount
 	}
 	return 0
 }
@@ -1265,7 +1274,7 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\x06_shard\"\x0f\n" +
 	"\rVerifyRequest\"M\n" +
 	"\x0eVerifyResponse\x12;\n" +
-	"\x06shards\x18\x01 \x03(\v2#.tessaly.vault.v1.ShardVerificationR\x06shards\"\xec\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2#.tessaly.vault.v1.ShardVerificationR\x06shards\"\xa0\x03\n" +
 	"\x11ShardVerification\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rlast_manifest\x18\x02 \x01(\x04R\flastManifest\x12+\n" +
@@ -1275,7 +1284,9 @@ const file_api_tessaly_vault_v1_vault_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x06 \x01(\x03R\fsegmentBytes\x120\n" +
 	"\x06damage\x18\a \x03(\v2\x18.tessaly.vault.v1.DamageR\x06damage\x12)\n" +
 	"\x04gaps\x18\b \x03(\v2\x15.tessaly.vault.v1.GapR\x04gaps\x124\n" +
-	"\x16repaired_index_records\x18\t \x01(\x03R\x14repairedIndexRecords\":\n" +
+	"\x16repaired_index_records\x18\t \x01(\x03R\x14repairedIndexRecords\x122\n" +
+	"\x15unlocked_object_count\x18\n" +
+	" \x01(\x03R\x13unlockedObjectCount\":\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"Q\n" +

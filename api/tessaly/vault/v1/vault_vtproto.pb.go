@@ -640,6 +640,11 @@ func (m *ShardVerification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlockedObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlockedObjectCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RepairedIndexRecords != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairedIndexRecords))
 		i--
@@ -1281,6 +1286,9 @@ func (m *ShardVerification) SizeVT() (n int) {
 	}
 	if m.RepairedIndexRecords != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepairedIndexRecords))
+	}
+	if m.UnlockedObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlockedObjectCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3215,6 +3223,25 @@ func (m *ShardVerification) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepairedIndexRecords |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlockedObjectCount", wireType)
+			}
+			m.UnlockedObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlockedObjectCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5716,6 +5743,25 @@ func (m *ShardVerification) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepairedIndexRecords |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlockedObjectCount", wireType)
+			}
+			m.UnlockedObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlockedObjectCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
