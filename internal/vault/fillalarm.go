@@ -23,7 +23,7 @@ func (s *Server) listFillAlarms() []*vaultv1.Alarm {
 	freeBytes := math.Inf(1)
 	for _, directory := range []string{s.config.DataDirectory, s.config.Storage.Directory} {
 		if usage, err := vfs.Default.GetDiskUsage(directory); err == nil {
-			freeBytes = min(freeBytes, max(float64(usage.AvailBytes)-float64(s.config.MinimumFreeSpace), 0))
+			freeBytes = min(freeBytes, max(float64(usage.AvailBytes)-float64(s.archive.ComputeRequiredFreeBytes()), 0))
 		}
 	}
 	if expectedBytes <= freeBytes {

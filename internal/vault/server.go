@@ -15,6 +15,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/base/buildinfo"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
@@ -170,7 +171,8 @@ func (s *Server) createIngester(context.Context) (err error) {
 	s.ingester = ingest.New(ingest.Options{
 		Archive: s.archive, Stores: s.stores, Peers: peers, Clock: s.clock, Logger: s.logger,
 		FlushInterval: s.config.FlushInterval.Duration, ImageInterval: s.config.ImageInterval.Duration,
-		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration, MeasureSpace: s.config.MeasureSpace,
+		VerifyInterval: s.config.VerifyInterval.Duration, Retention: s.config.Retention.Duration,
+		MeasureSpace: func() *nodepb.ArchiveSpace { return s.config.MeasureSpace(s.archive.ComputeRequiredFreeBytes()) },
 	})
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"path"
 	"slices"
 	"sync"
@@ -229,35 +228,6 @@ func (o *Options) reportProgress(format string, args ...any) {
 }
 
 func (o *Options) ownsShard(shard uint32) bool { return o.OwnsShard == nil || o.OwnsShard(shard) }
-
-// checkFreeSpace accepts a file system that cannot report its usage; its writes fail when it is full.
-func (a *Archive) checkFreeSpace() error {
-	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
-	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes {
-		return fmt.Errorf("%w: free_bytes=%d, minimum %d", ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes)
-	}
-	return a.index.checkWritable()
-}
-
-// isSpaceLow reports whether less than a twentieth of the disk remains before ingest stops.
-func (a *Archive) isSpaceLow() bool {
-	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
-	return err == nil && usage.AvailBytes < a.options.MinimumFreeBytes+usage.TotalBytes/20
-}
-
-// computeStagingLimit returns the bytes that a backfill may stage: half of what remains before ingest stops.
-func (a *Archive) computeStagingLimit() uint64 {
-	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
-	if err != nil {
-		return math.MaxUint64
-	}
-	return (max(usage.AvailBytes, a.options.MinimumFreeBytes) - a.options.MinimumFreeBytes) / 2
-}
-
-// computeCacheLimit lets the cache of index files take at most half of the space that ingest would have without it.
-func (a *Archive) computeCacheLimit(usedBytes int64) int64 {
-	return min(a.options.IndexCacheBytes, usedBytes/2+int64(min(a.computeStagingLimit(), math.MaxInt64/2)))
-}
 
 // waitForMaintenanceRate returns once Options.MaintenanceRate allows byteCount more bytes.
 func (a *Archive) waitForMaintenanceRate(ctx context.Context, byteCount int) error {

@@ -143,7 +143,7 @@ func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestFullDiskStopsIngestAndKeepsHistory(t *testing.T) {
 	disk := &limitedDisk{FS: vfs.NewMem()}
-	disk.freeBytes.Store(100)
+	disk.freeBytes.Store(1 << 30)
 	f := newFixture(t, 1, useFileSystem(disk), func(options *history.Options) { options.MinimumFreeBytes = 100 })
 	f.write(10)
 	disk.freeBytes.Store(99)
@@ -155,6 +155,6 @@ func TestFullDiskStopsIngestAndKeepsHistory(t *testing.T) {
 	f.requireState(1)
 	require.EqualValues(t, 10, f.shard.GetHead().GetSequence())
 
-	disk.freeBytes.Store(100)
+	disk.freeBytes.Store(1 << 30)
 	require.NoError(t, f.shard.Append(t.Context(), entries))
 }

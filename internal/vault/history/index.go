@@ -96,6 +96,8 @@ type index struct {
 	database  *pebble.DB
 	cipher    cipher.AEAD
 	bytesRead atomic.Int64
+	// reservedBytes is the result of computeIndexReserve, at most rateUpdateInterval ago.
+	reservedBytes atomic.Uint64
 	// replayFlushTime is the monotonic time of the last flush by saveReplayProgress, or of the start.
 	replayFlushTime atomic.Int64
 	// stopPacing must be called before database is closed.
@@ -179,7 +181,11 @@ func (x *index) startPacing(pacer *compactionPacer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		pacer.followBacklog(ctx, func() int { return int(x.database.Metrics().Levels[0].Sublevels) })
+		pacer.followBacklog(ctx, func() int {
+			metrics := x.database.Metrics()
+			x.reservedBytes.Store(computeIndexReserve(metrics))
+			return int(metrics.Levels[0].Sublevels)
+		})
 	})
 	x.stopPacing = func() {
 		cancel()

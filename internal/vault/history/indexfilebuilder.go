@@ -90,7 +90,8 @@ func (v *verifier) verifyFiles(ctx context.Context, isSelected func(*intervalFil
 // buildFile derives a file from the signed segments, never from the local index. Without a replaced file it may cover only
 // the first of manifests. If it finds damage, it signs that instead. It requires maintenanceMutex.
 func (v *verifier) buildFile(ctx context.Context, manifests manifestRange, replaced *intervalFile) error {
-	if err := cmp.Or(v.archive.checkFreeSpace(), v.chain.completeFailedCommit(ctx)); err != nil {
+	// A file shrinks the local index, so it may use the space that is reserved for that.
+	if err := cmp.Or(v.archive.checkSpaceAboveMinimum(0), v.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	state, last := v.chain.getCommitted()
@@ -130,7 +131,7 @@ func (v *verifier) storeFile(ctx context.Context, builder *intervalBuilder, repl
 	objectName := v.options.locateIndexObject(v.number, name).Name
 	builder.summary.addRecords(&builder.records, v.number)
 	content, err := builder.records.Encode(v.options.Keys, objectName, interval)
-	if err != nil {
+	if err = cmp.Or(err, v.archive.checkSpaceAboveMinimum(uint64(len(content)))); err != nil {
 		return err
 	}
 	source := objectstore.Source{FS: v.options.FS, Path: v.options.formatStagingPath(v.number, "index"), Size: int64(len(content))}

@@ -18,13 +18,13 @@ const EntryBytesPerLocalIndexByte = 8 * 14
 const maxIndexCacheBytes = 32 << 30
 
 // MeasureSpace returns the bytes of entries for which both the index and the objects have space, or nil if that is
-// unknown. A bucket is unlimited.
-func (c *Config) MeasureSpace() *nodepb.ArchiveSpace {
+// unknown. A bucket is unlimited. Ingest stops at requiredFreeBytes in the data directory.
+func (c *Config) MeasureSpace(requiredFreeBytes uint64) *nodepb.ArchiveSpace {
 	data, err := vfs.Default.GetDiskUsage(c.DataDirectory)
 	if err != nil {
 		return nil
 	}
-	usableBytes := data.AvailBytes - min(data.AvailBytes, uint64(c.MinimumFreeSpace))
+	usableBytes := data.AvailBytes - min(data.AvailBytes, requiredFreeBytes)
 	space := &nodepb.ArchiveSpace{UsableBytes: usableBytes * EntryBytesPerLocalIndexByte, TotalBytes: data.TotalBytes * EntryBytesPerLocalIndexByte}
 	if c.Storage.S3 != (S3Storage{}) {
 		return space
