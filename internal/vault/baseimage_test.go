@@ -58,6 +58,11 @@ func (h *harness) writeUncheckedBase(name string, extraRows ...*logentry.Row) {
 func (h *harness) editFirstImage(name string, edit func(*vaultpb.Image)) {
 	manifest, path := h.readNewestManifest(name)
 	edit(manifest.GetState().GetImages()[1])
+	h.replaceManifest(name, manifest, path)
+}
+
+// replaceManifest signs an edited result of readNewestManifest.
+func (h *harness) replaceManifest(name string, manifest *vaultpb.Manifest, path string) {
 	body, err := manifest.MarshalVT()
 	require.NoError(h, err)
 	keys, err := keyring.Load(h.configs[name].KeysFile)

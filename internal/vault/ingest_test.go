@@ -116,9 +116,11 @@ func TestGapEndsAtTheOldestEntryThatAnyoneHas(t *testing.T) {
 	h.cluster.TruncateStore("a", 0)
 	h.write(5)
 	h.start("a1")
+	h.waitUntilImageAfterGap("a1")
 	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 20, false}, gap{0, imageMissing, 21, 30, false})
 
-	// The second copy can get sequences 21 to 30 only from the first.
+	// The second copy can get sequences 21 to 30 only from the first, whose image is early enough to be worth taking.
+	h.clock.Advance(2 * time.Minute)
 	h.write(5)
 	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 20, false}, gap{0, imageMissing, 21, 30, false})
 	h.cluster.Truncate(0)

@@ -124,7 +124,9 @@ func (s *Server) listShardGaps(status ingest.ShardStatus) []*vaultv1.Gap {
 		if extent.GetLast().GetSequence() > extent.GetAfter().GetSequence() {
 			gap := describeGaps(number, []history.Gap{{After: extent.GetAfter(), Last: extent.GetLast()}})[0]
 			gap.Reason = vaultv1.GapReason_GAP_REASON_IMAGE_MISSING
-			gap.Permanent = !status.Shard.MayRecoverImage(extent) && slices.ContainsFunc(gaps, func(before *vaultv1.Gap) bool {
+			// At the head, the gap grows until an image arrives.
+			isGrowing := extent.GetLast().GetSequence() >= head.GetSequence() && !status.Shard.IsRestorable(extent.GetLast().GetSequence())
+			gap.Permanent = !isGrowing && !status.Shard.MayRecoverImage(extent) && slices.ContainsFunc(gaps, func(before *vaultv1.Gap) bool {
 				return before.GetPermanent() && before.GetLastSequence() == extent.GetAfter().GetSequence()
 			})
 			gaps = append(gaps, gap)

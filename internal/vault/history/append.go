@@ -1,6 +1,8 @@
 package history
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +42,38 @@ func (w *headWriter) Append(ctx context.Context, encodedEntries [][]byte) error 
 	if w.head != nil {
 		head = w.head.descriptor.GetLast()
 	}
+	return w.appendAfter(head, encodedEntries, finalizeErr)
+}
+
+// AppendAfterGap is Append for at least one entry, which may start anywhere after the head. No hash connects such entries with the
+// head, so CheckLineage must have accepted their source. They are not restorable until an image or the gap's entries arrive.
+func (w *headWriter) AppendAfterGap(ctx context.Context, encodedEntries [][]byte) error {
+	after, err := ComputePositionBefore(encodedEntries[0])
+	if err != nil {
+		return err
+	} else if after.GetSequence() <= getHead(w.chain.getState()).GetSequence() {
+		return w.Append(ctx, encodedEntries)
+	}
+	if err := cmp.Or(w.Finalize(ctx), w.chain.completeFailedCommit(ctx)); err != nil {
+		return err
+	}
+	if err := checkBeyondHead(after, getHead(w.chain.getState())); err != nil {
+		return fmt.Errorf("%w: %w", ErrFork, err)
+	}
+	return w.appendAfter(after, encodedEntries, nil)
+}
+
+// ComputePositionBefore returns the position that an encoded entry follows. Its commit time is unknown, so it gets the latest
+// one that is possible.
+func ComputePositionBefore(encoded []byte) (*logentry.Position, error) {
+	entry, err := logentry.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFork, err)
+	}
+	return &logentry.Position{Sequence: entry.GetSequence() - 1, CommitTime: entry.GetCommitTime() - 1, Hash: bytes.Clone(entry.GetPreviousHash())}, nil
+}
+
+func (w *headWriter) appendAfter(head *logentry.Position, encodedEntries [][]byte, finalizeErr error) error {
 	entries, last, chainErr := decodeChain(head, encodedEntries)
 	if err := errors.Join(finalizeErr, w.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
 		return errors.Join(chainErr, err)

@@ -18,9 +18,15 @@ type ArchivedEpoch struct {
 	sequence uint64
 }
 
-// Describes reports whether the head of state is in the epoch, as it is if no gap separates them. a may be nil.
+// Describes reports whether the head of state is in the epoch, as it is if neither another restorable interval nor an epoch
+// follows. a may be nil.
 func (a *ArchivedEpoch) Describes(state *vaultpb.ShardState) bool {
-	return a != nil && findExtent(state, a.sequence) == findExtent(state, getHead(state).GetSequence())
+	if a == nil {
+		return false
+	}
+	extent, intervals := findExtent(state, a.sequence), listIntervals(state)
+	return extent == findExtent(state, getHead(state).GetSequence()) || extent != nil && len(intervals) > 0 &&
+		intervals[len(intervals)-1].LastSequence == extent.GetLast().GetSequence() && getEpochStart(state) <= extent.GetLast().GetSequence()
 }
 
 // GetLatestStart returns when the epoch started at the latest, in Unix microseconds, or zero if a is nil. An epoch is a time,

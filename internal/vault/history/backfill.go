@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -38,17 +37,11 @@ func (s *Shard) Backfill(ctx context.Context, afterSequence uint64, batches iter
 	return err
 }
 
-// BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach end, which is the
-// gap's or a position inside it whose hash the caller vouches for. No
+// BackfillEnd is Backfill for entries that start anywhere in the gap. It keeps them only if they reach its end. No
 // image precedes them, so they add to the record of who wrote what, but to no restorable interval. After a
 // StagingLimitError the caller must offer a shorter run.
-func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, end *logentry.Position, batches iter.Seq2[[][]byte, error]) error {
-	return s.fillGap(ctx, afterSequence, func(filler *gapFiller, batches iter.Seq2[[][]byte, error]) error {
-		if afterSequence < end.GetSequence() && end.GetSequence() < filler.end.GetSequence() {
-			filler.end = end
-		}
-		return filler.receiveEnd(batches)
-	}, batches)
+func (s *Shard) BackfillEnd(ctx context.Context, afterSequence uint64, batches iter.Seq2[[][]byte, error]) error {
+	return s.fillGap(ctx, afterSequence, (*gapFiller).receiveEnd, batches)
 }
 
 func (s *Shard) fillGap(ctx context.Context, afterSequence uint64, receive func(*gapFiller, iter.Seq2[[][]byte, error]) error, batches iter.Seq2[[][]byte, error]) error {
@@ -115,18 +108,17 @@ func (f *gapFiller) receiveEnd(batches iter.Seq2[[][]byte, error]) error {
 	}
 }
 
-// skipTo moves the position to just before an entry of the gap. That position's commit time is unknown, so it gets
-// the latest one that is possible.
+// skipTo moves the position to just before an entry of the gap.
 func (f *gapFiller) skipTo(encoded []byte) error {
-	entry, err := logentry.Decode(encoded)
+	before, err := ComputePositionBefore(encoded)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: %w", ErrFork, err)
-	case entry.GetSequence() <= f.position.GetSequence() || entry.GetSequence() > f.end.GetSequence() || entry.GetCommitTime() <= f.position.GetCommitTime():
+		return err
+	case before.GetSequence() < f.position.GetSequence() || before.GetSequence() >= f.end.GetSequence() || before.GetCommitTime() < f.position.GetCommitTime():
 		return fmt.Errorf("%w: entry has sequence=%d commit_time=%d, expected one after sequence=%d commit_time=%d through sequence=%d", ErrFork,
-			entry.GetSequence(), entry.GetCommitTime(), f.position.GetSequence(), f.position.GetCommitTime(), f.end.GetSequence())
-	case entry.GetSequence() > f.position.GetSequence()+1:
-		f.position = &logentry.Position{Sequence: entry.GetSequence() - 1, CommitTime: entry.GetCommitTime() - 1, Hash: bytes.Clone(entry.GetPreviousHash())}
+			before.GetSequence()+1, before.GetCommitTime()+1, f.position.GetSequence(), f.position.GetCommitTime(), f.end.GetSequence())
+	case before.GetSequence() > f.position.GetSequence():
+		f.position = before
 	}
 	return nil
 }
@@ -190,20 +182,26 @@ func (f *gapFiller) commit(ctx context.Context) error {
 	return nil
 }
 
-// SplitGap divides the gap that contains position, whose hash the caller vouches for, so that entries can fill its first part.
-func (s *Shard) SplitGap(ctx context.Context, position *logentry.Position) (isSplit bool, err error) {
+// SplitGap divides gap at position, so that the entries after that can fill its second part. It does nothing unless position is inside.
+func (s *Shard) SplitGap(ctx context.Context, gap Gap, position *logentry.Position) (isSplit bool, err error) {
+	if isInside := checkBeyondHead(position, gap.After) == nil && checkBeyondHead(gap.Last, position) == nil; !isInside {
+		return false, nil
+	}
+	return s.changeGap(ctx, gap, func(state *vaultpb.ShardState) { state.Extents = addExtent(state.GetExtents(), position, position) })
+}
+
+// changeGap signs change, unless the bounds of gap have changed since the caller listed it.
+func (s *Shard) changeGap(ctx context.Context, gap Gap, change func(*vaultpb.ShardState)) (isChanged bool, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if err := s.chain.completeFailedCommit(ctx); err != nil {
 		return false, err
 	}
-	if !slices.ContainsFunc(s.ListGaps(), func(gap Gap) bool {
-		return checkBeyondHead(position, gap.After) == nil && checkBeyondHead(gap.Last, position) == nil
-	}) {
+	if committed, _ := s.chain.getCommitted(); !slices.ContainsFunc(listGaps(committed), gap.HasSameBounds) {
 		return false, nil
 	}
 	return true, s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
-		state.Extents = addExtent(state.GetExtents(), position, position)
+		change(state)
 		return nil
 	})
 }

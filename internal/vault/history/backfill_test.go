@@ -15,7 +15,7 @@ func TestEndOfAGapIsKeptOnlyIfItReachesTheArchivedHash(t *testing.T) {
 	f := newFixture(t, 1)
 	f.write(10)
 	f.skip(20)
-	backfillEnd := func(entries [][]byte) error { return f.shard.BackfillEnd(t.Context(), 10, nil, yieldOnce(entries)) }
+	backfillEnd := func(entries [][]byte) error { return f.shard.BackfillEnd(t.Context(), 10, yieldOnce(entries)) }
 	forged := decodeEntry(t, f.log.Entries[29])
 	forged.CommitTime++
 
@@ -54,7 +54,7 @@ func TestImageAtTheEndOfAGapMakesItsTimeExact(t *testing.T) {
 	f := newFixture(t, 1)
 	f.write(10)
 	f.skip(20)
-	require.NoError(t, f.shard.BackfillEnd(t.Context(), 10, nil, yieldOnce(f.log.Entries[20:])))
+	require.NoError(t, f.shard.BackfillEnd(t.Context(), 10, yieldOnce(f.log.Entries[20:])))
 	require.NoError(t, f.shard.AddImage(t.Context(), historytest.NewCheckedImage(f.log.Positions[20], yieldOnce(f.log.ComputeRows(20)))))
 	require.Equal(t, f.log.Positions[20].GetCommitTime(), f.shard.ListGaps()[0].Last.GetCommitTime())
 }

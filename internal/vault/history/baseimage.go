@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -40,22 +41,29 @@ func (r *Reader) IsFinalizedThrough(sequence uint64) bool {
 	return getHead(committed).GetSequence() >= sequence
 }
 
-// AddCheckedBase stores an image on which two stores agree, at a finalized position whose state is not checked. The later states
-// then rest on it, and the earlier ones stay as they are. It fails with ErrRedundantImage for a checked state.
+// AddCheckedBase stores an image on which two stores agree, or another copy's, at a finalized position whose state is unknown or not
+// checked. The later states then rest on it, and the earlier ones stay as they are. It does not delay appends or backfills, and fails with
+// ErrRedundantImage as soon as the state is checked without it.
 func (s *Shard) AddCheckedBase(ctx context.Context, content ImageContent) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if err := cmp.Or(s.chain.completeFailedCommit(ctx), s.CheckPosition(ctx, content.Position)); err != nil {
+	sequence := content.Position.GetSequence()
+	checkIsNeeded := func() error {
+		if s.IsStateChecked(sequence) {
+			return fmt.Errorf("add image: sequence=%d: %w", sequence, ErrRedundantImage)
+		}
+		return nil
+	}
+	if err := cmp.Or(s.chain.completeFailedCommit(ctx), s.CheckPosition(ctx, content.Position), checkIsNeeded()); err != nil {
 		return err
-	}
-	switch sequence := content.Position.GetSequence(); {
-	case !s.IsFinalizedThrough(sequence):
+	} else if !s.IsFinalizedThrough(sequence) {
 		return fmt.Errorf("%w: sequence=%d is not sealed yet", ErrNotCovered, sequence)
-	case s.IsStateChecked(sequence):
-		return fmt.Errorf("add image: sequence=%d: %w", sequence, ErrRedundantImage)
-	default:
-		return s.writeImage(ctx, content.describe(), content.Rows, dropRedundantImports)
 	}
+	return s.writeImage(ctx, content.describe(), func(yield func([]*logentry.Row, error) bool) {
+		for rows, err := range content.Rows {
+			if !yield(rows, cmp.Or(err, checkIsNeeded())) {
+				return
+			}
+		}
+	}, dropRedundantImports)
 }
 
 // confirmImage signs an image as checked.

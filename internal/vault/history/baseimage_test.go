@@ -25,7 +25,7 @@ func (f *fixture) requireUnverified(first, last uint64) {
 func TestUncheckedImageOfAnotherCopyReplacesNoCheckedOne(t *testing.T) {
 	f := newFixture(t, 1)
 	f.skip(30)
-	require.NoError(t, f.shard.BackfillEnd(t.Context(), 0, nil, yieldOnce(f.log.Entries[20:])))
+	require.NoError(t, f.shard.BackfillEnd(t.Context(), 0, yieldOnce(f.log.Entries[20:])))
 	require.NoError(t, f.shard.AddImage(t.Context(), history.ImageContent{Position: f.log.Positions[20], Rows: yieldOnce(append(f.log.ComputeRows(20), surplusRow))}))
 	f.requireState(30)
 	f.requireUnverified(20, 29)

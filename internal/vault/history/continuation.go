@@ -124,6 +124,16 @@ func (r *Reader) readLineage(ctx context.Context) (*lineage, error) {
 	return archived, nil
 }
 
+// CheckLineage returns ErrFork unless a store's state continues the archive. rows are its logentry.LineageKinds at position.
+func (r *Reader) CheckLineage(ctx context.Context, position *logentry.Position, rows []*logentry.Row) error {
+	for _, err := range r.requireContinuation(ctx, func(yield func([]*logentry.Row, error) bool) { yield(rows, nil) }) {
+		if err != nil {
+			return err
+		}
+	}
+	return r.CheckReplicaPosition(position)
+}
+
 // requireContinuation passes on the rows of a store's image, and ends them with ErrFork if they are of another epoch
 // or cluster than the archive, or follow a rollback. No hash connects an image beyond the head with the head, so only its rows can tell.
 func (r *Reader) requireContinuation(ctx context.Context, rows RowBatches) RowBatches {

@@ -57,7 +57,7 @@ func (r *Reader) ListGaps() []Gap {
 	return gaps
 }
 
-// ListUnbasedExtents returns the archived runs of entries that no image precedes, which happens only after
+// ListUnbasedExtents returns the archived runs of entries that no image precedes, which happens after a gap or
 // damage. The state is unknown from each one's After to just before its Last.
 func (r *Reader) ListUnbasedExtents() []*vaultpb.Extent {
 	state := r.GetState()

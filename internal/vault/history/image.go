@@ -82,15 +82,12 @@ func (s *Shard) AddImage(ctx context.Context, content ImageContent) error {
 	if s.IsRestorable(position.GetSequence()) {
 		return fmt.Errorf("add image: sequence=%d: %w", position.GetSequence(), ErrRedundantImage)
 	}
-	var offered lineage
-	return s.writeImage(ctx, content.describe(), offered.observeRows(content.Rows), func(state *vaultpb.ShardState) {
+	return s.importImage(ctx, content, func(state *vaultpb.ShardState, offered *lineage) {
 		dropRedundantImports(state)
 		// The image may be of an epoch that this copy missed entirely.
 		for _, gap := range listGaps(state) {
 			if gap.Last.GetSequence() == position.GetSequence() && offered.recovery.GetStartSequence() > gap.After.GetSequence() {
-				state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
-					After: gap.After, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,
-				})
+				s.signBoundary(state, gap.After, position)
 				if position.GetSequence() < state.GetSkippedEpochsEnd() {
 					s.insertEpoch(state, position)
 				}
@@ -125,15 +122,13 @@ func (s *Shard) AddHeadImage(ctx context.Context, content ImageContent) error {
 	if err := checkBeyondHead(position, head); err != nil {
 		return err
 	}
-	return s.writeImage(ctx, content.describe(), content.Rows, func(state *vaultpb.ShardState) {
+	return s.importImage(ctx, content, func(state *vaultpb.ShardState, _ *lineage) {
 		if epoch != nil {
 			state.PendingEpoch, state.HeadForked, state.ForkedGapSequence = nil, false, 0
 			state.Epochs = append(state.Epochs, &vaultpb.Epoch{
 				Operator: epoch.GetOperator(), OpenTime: epoch.GetOpenTime(), Sequence: position.GetSequence(),
 			})
-			state.PermanentGaps = append(state.PermanentGaps, &vaultpb.PermanentGap{
-				After: head, Last: position, CreateTime: s.options.Clock.Now().UnixNano(), EpochBoundary: true,
-			})
+			s.signBoundary(state, head, position)
 		}
 	})
 }
@@ -175,8 +170,7 @@ func (s *Shard) addAcceptedImage(ctx context.Context, content ImageContent, skip
 	if err != nil {
 		return err
 	}
-	var offered lineage
-	return s.writeImage(ctx, content.describe(), offered.observeRows(content.Rows), func(state *vaultpb.ShardState) {
+	return s.importImage(ctx, content, func(state *vaultpb.ShardState, offered *lineage) {
 		if skipsEpochs {
 			state.SkippedEpochsEnd = position.GetSequence()
 		}
@@ -190,16 +184,32 @@ func (s *Shard) addAcceptedImage(ctx context.Context, content ImageContent, skip
 func checkBeyondHead(position, head *logentry.Position) error {
 	if position.GetSequence() <= head.GetSequence() || position.GetSequence() > maxSequence ||
 		position.GetCommitTime() <= head.GetCommitTime() || len(position.GetHash()) != sha256.Size {
-		return fmt.Errorf("add image: sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
+		return fmt.Errorf("sequence=%d commit_time=%d hash=%x, expected a position after sequence=%d commit_time=%d",
 			position.GetSequence(), position.GetCommitTime(), position.GetHash(), head.GetSequence(), head.GetCommitTime())
 	}
 	return nil
+}
+
+// importImage is writeImage for an image that may end an epoch boundary.
+func (s *Shard) importImage(ctx context.Context, content ImageContent, update func(*vaultpb.ShardState, *lineage)) error {
+	var offered lineage
+	return s.writeImage(ctx, content.describe(), offered.observeRows(content.Rows), func(state *vaultpb.ShardState) {
+		update(state, &offered)
+		s.narrowBoundaryBefore(state, content.Position.GetSequence(), &offered.recovery)
+	})
 }
 
 // writeImage commits one manifest per segment, and a last one that declares the image complete.
 func (s *Shard) writeImage(ctx context.Context, image *vaultpb.Image, rows RowBatches, update func(*vaultpb.ShardState)) error {
 	position := image.GetPosition()
 	// Two images of one sequence have the same index keys, so either could hide the rows of the other.
+	if _, isBeingWritten := s.unfinishedImages.LoadOrStore(position.GetSequence(), nil); isBeingWritten {
+		return fmt.Errorf("write image: sequence=%d: %w", position.GetSequence(), ErrRedundantImage)
+	}
+	defer s.unfinishedImages.Delete(position.GetSequence())
+	if err := s.chain.completeFailedCommit(ctx); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(s.GetState().GetImages(), func(listed *vaultpb.Image) bool {
 		return listed.GetPosition().GetSequence() == position.GetSequence()
 	}) {

@@ -140,7 +140,7 @@ func TestAnyLostObjectsAreRecovered(t *testing.T) {
 				case 0:
 					require.NoError(t, f.shard.Backfill(t.Context(), after, yieldOnce(f.log.Entries[after:after+3])))
 				case 1:
-					require.NoError(t, f.shard.BackfillEnd(t.Context(), after, gap.Last, yieldOnce(f.log.Entries[last-3:last])))
+					require.NoError(t, f.shard.BackfillEnd(t.Context(), after, yieldOnce(f.log.Entries[last-3:last])))
 				case 2:
 					image := historytest.NewCheckedImage(f.log.Positions[after+5], yieldOnce(f.log.ComputeRows(after+5)))
 					require.NoError(t, f.shard.AddImage(t.Context(), image))

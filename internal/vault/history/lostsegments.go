@@ -159,7 +159,7 @@ func (s *Shard) recoverEntries(ctx context.Context, manifest *signedManifest) er
 		case content.after <= after:
 			err = s.Backfill(ctx, after, s.readLostEntries(ctx, descriptor, after))
 		case content.last >= last:
-			err = s.BackfillEnd(ctx, after, gap.Last, s.readLostEntries(ctx, descriptor, after))
+			err = s.BackfillEnd(ctx, after, s.readLostEntries(ctx, descriptor, after))
 		}
 		if err != nil && !errors.Is(err, ErrFork) {
 			return err

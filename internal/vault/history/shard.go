@@ -13,7 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// Shard is the history of one shard. Append, Finalize, FinalizeIfDue and AddHeadImage must not be called
+// Shard is the history of one shard. Append, AppendAfterGap, Finalize, FinalizeIfDue and AddHeadImage must not be called
 // concurrently with each other. Every other method may be called at any time.
 //
 // Each embedded component owns its state, and they share only chain and segments. Shard's own methods are the
@@ -37,6 +37,8 @@ type Shard struct {
 	// The next entry from a store clears it.
 	hasUnsignedFork atomic.Bool
 	mergeResult     atomic.Pointer[MergeResult]
+	// unfinishedImages has, as keys, the sequences of the images that are being written.
+	unfinishedImages sync.Map
 	// releasedHolds has, as keys, the names of the holds that an operator has released in this process.
 	releasedHolds sync.Map
 }

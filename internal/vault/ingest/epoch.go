@@ -4,17 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/vault/history"
 )
 
-// crossEpochBoundary starts the epoch that an operator has opened. If the archive has the state that the epoch continues
-// from, it starts at the epoch's first position, so that no write since the recovery is left out. Otherwise it starts at
-// a store's present.
+// crossEpochBoundary starts the epoch that an operator has opened. If it can derive the state that the epoch continues
+// from, it starts at the epoch's first position. Otherwise it starts at a store's present, and the earlier entries are backfilled.
 func (f *follower) crossEpochBoundary(ctx context.Context) error {
 	latest, err := f.readLiveRecovery(ctx)
 	if err != nil {
@@ -32,12 +28,18 @@ func (f *follower) crossEpochBoundary(ctx context.Context) error {
 		return forkErr
 	}
 	recoveries := registry.ListRecoveries(latest)
-	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return f.canDeriveEpoch(ctx, recovery) })
+	var source *epochSource
+	index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool {
+		if head := f.shard.GetHead(); recovery.GetStartSequence() > head.GetSequence() && recovery.GetStartTime() > head.GetCommitTime() {
+			source = f.findSource(ctx, recovery)
+		}
+		return source != nil
+	})
 	if index < 0 {
 		return f.takeStoreImage(ctx)
 	}
 	operator, recovery := f.shard.GetState().GetPendingEpoch().GetOperator(), recoveries[index]
-	if err := f.shard.AddHeadImage(ctx, f.readEpochImage(ctx, recoveries[:index+1])); err != nil {
+	if err := f.observeImage(TaskFollow, f.shard.AddHeadImage)(ctx, f.readEpochImage(ctx, source, recoveries[:index+1])); err != nil {
 		f.options.Logger.Warn("the epoch's first state was not derived from the archive", "shard", f.shard.GetNumber(), "epoch", recovery.GetEpoch(), "error", err)
 		return f.takeStoreImage(ctx)
 	}
@@ -75,38 +77,25 @@ func (f *follower) readLiveRecovery(ctx context.Context) (row *logentry.Recovery
 	return nil, err
 }
 
-func (f *follower) canDeriveEpoch(ctx context.Context, recovery *logentry.RecoveryRow) bool {
-	head := f.shard.GetHead()
-	return recovery.GetStartSequence() > head.GetSequence() && recovery.GetStartTime() > head.GetCommitTime() && f.hasSource(ctx, recovery)
-}
-
-// hasSource reports whether the archive has the state that a recovery continues from.
-func (f *follower) hasSource(ctx context.Context, recovery *logentry.RecoveryRow) bool {
-	source := recovery.GetSourceEnd().GetPosition()
-	return source != nil && f.shard.IsRestorable(source.GetSequence()) && f.shard.CheckPosition(ctx, source) == nil
-}
-
-// readEpochImage returns the first state of the last of recoveries: the archived rows of its source, with its recovery row.
-// Later entries repeat the row's acceptance and merges.
-func (f *follower) readEpochImage(ctx context.Context, recoveries []*logentry.RecoveryRow) history.ImageContent {
-	first := proto.CloneOf(recoveries[len(recoveries)-1])
-	first.AcceptedBy, first.Trusted, first.EarlierRecoveries = "", false, recoveries[:len(recoveries)-1]
-	first.VaultCopies, first.MergedCopies, first.ReplacedCopies = nil, nil, nil
-	source := first.GetSourceEnd().GetPosition().GetSequence()
-	rows := history.NewScan(func(emit func([]*logentry.Row) error) error {
-		for rows, err := range f.shard.ReadAllRows(ctx, source) {
-			if err == nil {
-				err = emit(slices.DeleteFunc(rows, func(row *logentry.Row) bool { return logentry.KindOf(row.GetKey()) == logentry.KindRecovery }))
-			}
-			if err != nil {
-				return err
-			}
+// deriveEpochImage gives the entries after start an image, if an epoch starts there and the archive has its source. They
+// may have no restorable state, so the recovery is looked up in the later ones.
+func (f *follower) deriveEpochImage(ctx context.Context, start *logentry.Position) (isAdded bool, err error) {
+	for _, interval := range f.shard.ListIntervals() {
+		if interval.FirstSequence <= start.GetSequence() {
+			continue
 		}
-		value, err := first.MarshalVT()
+		latest, err := f.shard.ReadRecovery(ctx, interval.FirstSequence)
 		if err != nil {
-			return err
+			return false, err
 		}
-		return emit([]*logentry.Row{{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value}})
-	})
-	return history.ImageContent{Position: logentry.ComputeEpochStart(recoveries[len(recoveries)-1]), Rows: rows, Checked: f.shard.IsStateChecked(source)}
+		recoveries := registry.ListRecoveries(latest)
+		index := slices.IndexFunc(recoveries, func(recovery *logentry.RecoveryRow) bool { return recovery.GetStartSequence() == start.GetSequence() })
+		if index < 0 {
+			continue
+		}
+		if source := f.findArchivedSource(ctx, recoveries[index]); source != nil {
+			return true, f.shard.AddImage(ctx, f.readEpochImage(ctx, source, recoveries[:index+1]))
+		}
+	}
+	return false, nil
 }

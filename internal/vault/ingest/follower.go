@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -27,7 +28,7 @@ type follower struct {
 	shard   *history.Shard
 	// startTime is monotonic.
 	startTime time.Duration
-	// needsImage is set when damage has left the head without a base, and no other copy can supply one.
+	// needsImage is set when a gap or damage has left the head without a base, and no backfill is about to supply one.
 	needsImage atomic.Bool
 	epochs     knownEpochs
 	// forkedSequence is the last head that a leader's position has contradicted, or zero.
@@ -61,7 +62,7 @@ func newFollower(options *Options, shard *history.Shard) *follower {
 
 func (f *follower) run(ctx context.Context) {
 	for more := true; more; more = wakeup.Sleep(ctx, f.options.FlushInterval) {
-		err := cmp.Or(f.shard.FinalizeIfDue(ctx), f.applyRetention(ctx))
+		err := cmp.Or(f.finalizeIfDue(ctx), f.applyRetention(ctx))
 		if err == nil {
 			err = f.advanceHead(ctx)
 		}
@@ -75,15 +76,12 @@ func (f *follower) run(ctx context.Context) {
 }
 
 // advanceHead follows the first source that has the next entry, for as long as that works. If the stores have
-// truncated the entry and no reachable copy has it, it takes an image, which leaves a gap.
+// truncated the entry and no reachable copy has it, it leaves a gap.
 func (f *follower) advanceHead(ctx context.Context) error {
-	if err := f.narrowBoundaryAtHead(ctx); err != nil {
-		return err
+	if f.isEpochRequested() {
+		return f.crossEpochBoundary(ctx)
 	}
-	if f.isImageRequested() {
-		return f.takeImage(ctx)
-	}
-	var firstErr error
+	var firstErr, gapErr error
 	isTruncated := false
 	sources, _ := f.listSources()
 	for index, source := range sources {
@@ -109,16 +107,22 @@ func (f *follower) advanceHead(ctx context.Context) error {
 		if !source.isPeer {
 			firstErr, isTruncated = cmp.Or(firstErr, fmt.Errorf("source=%s: %w", source.name, err)), isTruncated || isOutOfRange(err)
 		}
+		if isTruncated && gapErr == nil {
+			var isFollowed bool
+			if isFollowed, gapErr = f.followAfterGap(ctx); isFollowed {
+				return gapErr
+			}
+		}
 	}
 	if isTruncated {
-		return f.skipTruncatedEntries(ctx)
+		return f.skipTruncatedEntries(ctx, gapErr)
 	}
 	return cmp.Or(firstErr, errNoReplica)
 }
 
-// skipTruncatedEntries continues from an image. A copy that is new, or missed the opening of an epoch, crosses the
-// boundary with the image of a copy that has it.
-func (f *follower) skipTruncatedEntries(ctx context.Context) error {
+// skipTruncatedEntries continues from an image, after followAfterGap has failed with gapErr. A copy that is new, or missed the
+// opening of an epoch, crosses the boundary with the image of a copy that has it.
+func (f *follower) skipTruncatedEntries(ctx context.Context, gapErr error) error {
 	if f.shard.GetState().GetPendingEpoch() != nil {
 		return f.crossEpochBoundary(ctx)
 	}
@@ -130,29 +134,46 @@ func (f *follower) skipTruncatedEntries(ctx context.Context) error {
 	// The empty range makes a peer that does not know sequence_before_epoch answer that it has nothing.
 	request := f.buildImageRequest(1, 0)
 	request.SequenceBeforeEpoch = f.shard.GetHead().GetSequence()
-	if added, _, err := f.pullPeerImage(ctx, request, f.shard.AddAcceptedImage); added || err != nil {
+	if added, _, err := f.pullPeerImage(ctx, request, f.observeImage(TaskFollow, f.shard.AddAcceptedImage)); added || err != nil {
 		return err
 	}
 	if f.shard.GetState().GetHeadForked() {
 		return f.shard.CheckFork()
 	}
+	if errors.Is(gapErr, history.ErrFork) {
+		return errors.Join(gapErr, f.shard.SetHeadForked(ctx, true))
+	} else if !errors.Is(gapErr, errNeedsImage) {
+		return gapErr
+	}
 	return f.takeStoreImage(ctx)
 }
 
-// followSource returns nil when the stream ends, a better source appears or an image is requested.
+// followSource returns nil when the stream ends, a better source appears or an epoch is requested.
 func (f *follower) followSource(ctx context.Context, source entrySource) error {
 	// A replica that is behind the head sends nothing, so its position is the only evidence of a fork.
 	if err := f.shard.CheckReplicaPosition(source.applied); err != nil {
 		return err
 	}
-	preferred := f.findPreferredStore()
-	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: f.shard.GetHead().GetSequence() + 1}
+	next := f.shard.GetHead().GetSequence() + 1
+	if source.firstSequence > next {
+		return errNoEntry
+	}
+	return f.followStream(ctx, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: next})
+}
+
+// followStream is followSource for the entries that request selects.
+func (f *follower) followStream(ctx context.Context, source entrySource, request *nodepb.PullEntriesRequest) error {
+	preferred, appendEntries := f.findPreferredStore(), f.shard.Append
+	if request.GetSkipsMissingEntries() {
+		appendEntries = f.appendAfterGap
+	}
 	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval, f.shard.GetAppendRequests()) {
 		if err == nil && source.isPeer && f.startsDistantHistory(entries) {
 			return f.shard.Append(ctx, entries[:1])
 		}
 		if err == nil && len(entries) > 0 {
-			if err = f.shard.Append(ctx, entries); err == nil {
+			if err = appendEntries(ctx, entries); err == nil {
+				appendEntries = f.shard.Append
 				f.recordAdvance(source.name)
 			}
 			// Another copy's entries say nothing about the history that the stores have.
@@ -164,21 +185,37 @@ func (f *follower) followSource(ctx context.Context, source entrySource) error {
 				err = f.withdrawUnneededEpoch(ctx)
 			}
 		}
-		if err == nil && f.needsFinalization.Swap(false) {
-			err = f.shard.Finalize(ctx)
-		} else if err == nil {
-			err = f.shard.FinalizeIfDue(ctx)
+		if err == nil {
+			err = f.finalizeIfDue(ctx)
 		}
-		if current := f.findPreferredStore(); err != nil || f.isImageRequested() || current != nil && current != preferred {
+		if current := f.findPreferredStore(); err != nil || f.isEpochRequested() || current != nil && current != preferred {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f *follower) isImageRequested() bool {
-	state := f.shard.GetState()
-	return f.needsImage.Load() && !state.GetHeadForked() || state.GetPendingEpoch() != nil && f.shard.CheckFork() != nil && !f.needsRecovery()
+func (f *follower) appendAfterGap(ctx context.Context, entries [][]byte) error {
+	previous := f.shard.GetHead().GetSequence()
+	if err := f.shard.AppendAfterGap(ctx, entries); err != nil {
+		return err
+	}
+	if after := f.shard.GetHead().GetSequence() - uint64(len(entries)); after > previous {
+		f.options.Logger.Warn("continuing after a gap", "shard", f.shard.GetNumber(), "first_sequence", previous+1, "last_sequence", after)
+		f.needsImage.Store(true)
+	}
+	return nil
+}
+
+func (f *follower) finalizeIfDue(ctx context.Context) error {
+	if f.needsFinalization.Swap(false) {
+		return f.shard.Finalize(ctx)
+	}
+	return f.shard.FinalizeIfDue(ctx)
+}
+
+func (f *follower) isEpochRequested() bool {
+	return f.shard.GetState().GetPendingEpoch() != nil && f.shard.CheckFork() != nil && !f.needsRecovery()
 }
 
 func (f *follower) findPreferredStore() *Store {
@@ -193,7 +230,7 @@ func (f *follower) findPreferredStore() *Store {
 func (f *follower) listSources() (sources []entrySource, complete bool) {
 	replicas, complete := f.options.Stores.ListReplicas(f.shard.GetNumber())
 	for _, replica := range replicas {
-		sources = append(sources, entrySource{name: replica.Store.Name, applied: replica.GetApplied(), client: replica.Store.feed})
+		sources = append(sources, newStoreSource(replica))
 	}
 	peers, allPeers := f.listPeers()
 	for _, peer := range peers {
@@ -217,15 +254,35 @@ func (f *follower) listPeers() (peers []Peer, complete bool) {
 	return peers, complete
 }
 
-func (f *follower) takeImage(ctx context.Context) error {
-	if f.shard.GetState().GetPendingEpoch() != nil {
-		return f.crossEpochBoundary(ctx)
+// observeImage returns store, which also ends the task's earlier problem once it has accepted some rows. An image can take an hour.
+func (f *follower) observeImage(task string, store imageStoreFunc) imageStoreFunc {
+	return func(ctx context.Context, image history.ImageContent) error {
+		rows := image.Rows
+		image.Rows = func(yield func([]*logentry.Row, error) bool) {
+			for batch, err := range rows {
+				if !yield(batch, err) {
+					return
+				} else if len(batch) > 0 {
+					f.endSourceProblem(task)
+				}
+			}
+		}
+		return store(ctx, image)
 	}
-	return f.takeStoreImage(ctx)
+}
+
+// endSourceProblem leaves a fork and differing images, which only the end of an image can refute.
+func (f *follower) endSourceProblem(task string) {
+	f.mutex.Lock()
+	problem := f.problems[task]
+	f.mutex.Unlock()
+	if !errors.Is(problem, history.ErrFork) && !errors.Is(problem, errImagesDiffer) {
+		f.setProblem(task, nil)
+	}
 }
 
 func (f *follower) takeStoreImage(ctx context.Context) error {
-	names, err := f.pullStoreImage(ctx, f.shard.AddHeadImage)
+	names, err := f.pullStoreImage(ctx, f.observeImage(TaskFollow, f.shard.AddHeadImage))
 	if errors.Is(err, history.ErrFork) {
 		return errors.Join(err, f.shard.SetHeadForked(ctx, true))
 	} else if err != nil {

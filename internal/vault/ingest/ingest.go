@@ -120,9 +120,6 @@ func (g *Ingester) Run(ctx context.Context) {
 		g.repeat(ctx, pollPeriod, func() { g.visitFollowers(ctx, "read epoch", (*follower).readArchivedEpoch) })
 	})
 	tasks.Go(func() {
-		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "base image", (*follower).takeCheckedBase) })
-	})
-	tasks.Go(func() {
 		g.repeat(ctx, repairPeriod, func() { g.visitFollowers(ctx, "index files", (*follower).maintainIndexFiles) })
 	})
 	for _, peer := range g.options.Peers {
@@ -142,6 +139,7 @@ func (g *Ingester) Run(ctx context.Context) {
 				g.followers = append(g.followers, started)
 				tasks.Go(func() { started.run(ctx) })
 				tasks.Go(func() { g.runRefill(ctx, started) })
+				tasks.Go(func() { g.runBaseImages(ctx, started) })
 			}
 		}
 	})
@@ -193,12 +191,12 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 		if state.GetHeadForked() || state.GetPendingEpoch() != nil || shard.CheckReplicaPosition(replica.GetApplied()) != nil {
 			continue
 		}
-		// The head is read before the gaps, so none below it is missed.
-		sequence, gaps := shard.GetHead().GetSequence(), shard.ListGaps()
-		if slices.ContainsFunc(gaps, func(gap history.Gap) bool { return isBoundaryAtHead(gap, sequence) }) {
+		if g.precedesEpoch(shard, description) {
 			continue
 		}
-		for _, gap := range gaps {
+		// The head is read before the gaps, so none below it is missed.
+		sequence := shard.GetHead().GetSequence()
+		for _, gap := range shard.ListGaps() {
 			if !gap.Permanent && replica.GetFirstSequence() <= gap.Last.GetSequence() {
 				sequence = min(sequence, gap.After.GetSequence())
 			}
@@ -208,6 +206,20 @@ func (g *Ingester) computeAcknowledgements(description *nodepb.DescribeFeedRespo
 	return g.addEvidence(&nodepb.AcknowledgeArchiveRequest{
 		Sequences: archived, Heads: heads, Space: g.options.MeasureSpace(), OnlyCopy: len(g.options.Peers) == 0,
 	}, description)
+}
+
+// precedesEpoch reports whether the described store may be in a later epoch than the shard's head. The entries that it has saved
+// from the earlier one can then differ from the archived ones, and findSource needs them.
+func (g *Ingester) precedesEpoch(shard *history.Shard, description *nodepb.DescribeFeedResponse) bool {
+	epochs, followers := description.GetShardEpochs(), g.listFollowers()
+	if int(shard.GetNumber()) >= len(epochs) || epochs[shard.GetNumber()] == 0 || len(shard.ListIntervals()) == 0 {
+		return false
+	}
+	var archived *history.ArchivedEpoch
+	if index := slices.IndexFunc(followers, func(f *follower) bool { return f.shard == shard }); index >= 0 {
+		archived, _ = followers[index].epochs.getEpochs()
+	}
+	return archived.Precedes(epochs[shard.GetNumber()])
 }
 
 func (g *Ingester) listFollowers() []*follower {

@@ -53,11 +53,10 @@ func (f *follower) skipToStores(ctx context.Context) (endsAttempt bool) {
 	}
 	// A failed image may leave locked segments.
 	f.nextSkipTime = f.options.Clock.Monotonic() + minRefillSpan
-	peers, _ := f.listPeers()
-	if !slices.ContainsFunc(peers, func(peer Peer) bool { return f.isArchivedByPeer(ctx, peer, position) }) {
+	if !f.isArchivedByAnyPeer(ctx, position) {
 		return false
 	}
-	names, err := f.pullStoreImage(ctx, f.shard.AddHeadImage)
+	names, err := f.pullStoreImage(ctx, f.observeImage(TaskFollow, f.shard.AddHeadImage))
 	if errors.Is(err, errNoSecondStore) && f.options.Clock.Monotonic() < f.startTime+discoveryTimeout {
 		f.nextSkipTime = 0
 		return true
@@ -68,6 +67,11 @@ func (f *follower) skipToStores(ctx context.Context) (endsAttempt bool) {
 	f.options.Logger.Info("archiving new writes before the earlier history", "shard", f.shard.GetNumber(), "stores", names)
 	f.recordAdvance(names[0])
 	return true
+}
+
+func (f *follower) isArchivedByAnyPeer(ctx context.Context, position *logentry.Position) bool {
+	peers, _ := f.listPeers()
+	return slices.ContainsFunc(peers, func(peer Peer) bool { return f.isArchivedByPeer(ctx, peer, position) })
 }
 
 // isArchivedByPeer reports whether the peer archives the history that has a store's position. A copy that the stores contradict has stopped.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"google.golang.org/grpc"
@@ -61,6 +62,8 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 			return convertReadError(err)
 		}
 		first = max(first, start)
+	} else if request.GetSkipsMissingEntries() {
+		first = findNextEntry(shard.GetState(), first)
 	}
 	for next := first; ; {
 		entries, err := shard.ReadEntries(stream.Context(), next)
@@ -74,6 +77,16 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 		}
 		next += uint64(len(entries))
 	}
+}
+
+// findNextEntry returns the lowest archived sequence from first on, or first if there is none.
+func findNextEntry(state *vaultpb.ShardState, first uint64) uint64 {
+	for _, extent := range state.GetExtents() {
+		if next := max(first, extent.GetAfter().GetSequence()+1); next <= extent.GetLast().GetSequence() {
+			return next
+		}
+	}
+	return first
 }
 
 // ReadImage implements vaultpb.PeerServiceServer.
@@ -92,10 +105,12 @@ func (p *PeerServer) selectState(ctx context.Context, request *vaultpb.ReadImage
 	}
 	first, last := request.GetFirstSequence(), request.GetLastSequence()
 	if before := request.GetSequenceBeforeEpoch(); before != 0 {
-		first, last = before+1, shard.GetEpochStart()
+		if first, last = before+1, 0; before < shard.GetEpochStart() {
+			last = math.MaxUint64
+		}
 	}
 	if request.GetNewestEpoch() && hasSeveralEpochsFrom(shard.GetState(), first) {
-		first, last = shard.GetEpochStart(), shard.GetEpochStart()
+		first, last = shard.GetEpochStart(), math.MaxUint64
 	}
 	if limit := request.GetNewestImageTime(); limit != 0 {
 		first, last = selectNewestImage(shard.GetState(), first, limit)

@@ -5,14 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
+
+// minImageGain is the history that another copy's image must make restorable, unless it closes the gap. The copies' images after
+// one outage are moments apart, and each costs as much as the shard.
+const minImageGain = time.Minute
 
 // repair signs the damage that reads have found, fills gaps, newest first, and replaces lost images. It also retries permanent gaps,
 // less often, because a copy that was itself damaged may have been repaired since.
@@ -47,14 +53,10 @@ func (f *follower) repair(ctx context.Context) error {
 		return err
 	}
 	for _, extent := range f.shard.ListUnbasedExtents() {
-		last := extent.GetLast().GetSequence()
 		if isAdded, err := f.deriveEpochImage(ctx, extent.GetAfter()); isAdded || err != nil {
 			return err
 		}
-		if f.shard.IsRestorable(last) {
-			last--
-		}
-		if _, _, err := f.pullPeerImage(ctx, f.buildImageRequest(extent.GetAfter().GetSequence(), last), f.shard.AddImage); err != nil {
+		if err := f.addEarlierPeerImage(ctx, extent); err != nil {
 			return err
 		}
 	}
@@ -62,34 +64,91 @@ func (f *follower) repair(ctx context.Context) error {
 	return nil
 }
 
+// addEarlierPeerImage takes another copy's state in one of ListUnbasedExtents, except for the head's, which is left to takeCheckedBase.
+func (f *follower) addEarlierPeerImage(ctx context.Context, extent *vaultpb.Extent) (err error) {
+	after, last := extent.GetAfter().GetSequence(), extent.GetLast().GetSequence()
+	if f.shard.IsRestorable(last) {
+		if last, err = f.shard.FindSequence(ctx, extent, extent.GetLast().GetCommitTime()-int64(minImageGain)); err != nil {
+			return err
+		}
+	} else if extents := f.shard.GetState().GetExtents(); after >= extents[len(extents)-1].GetAfter().GetSequence() {
+		return nil
+	}
+	_, err = f.addPeerImage(ctx, after, last, f.shard.AddImage)
+	return err
+}
+
+// addPeerImage passes store another copy's earliest state at a sequence in [first, last].
+func (f *follower) addPeerImage(ctx context.Context, first, last uint64, store imageStoreFunc) (added bool, err error) {
+	added, _, err = f.pullPeerImage(ctx, f.buildImageRequest(first, last), store)
+	if added {
+		f.options.Logger.Warn("took an image from another copy", "shard", f.shard.GetNumber(), "first_sequence", first, "last_sequence", last)
+	}
+	return added, err
+}
+
 // fillGap takes a long gap in parts. Otherwise it tries every source for the gap's first entries, then for its last ones, then the other copies for an
-// image inside it. If all of them answer that they have nothing, it signs the gap as permanent.
+// image inside it, and then every source for entries inside it. If all of them answer that they have nothing, it signs the gap as permanent.
 func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, err error) {
 	if changed, err := f.refillNewestPart(ctx, gap); changed || err != nil {
 		return changed, err
 	}
 	after := gap.After.GetSequence()
 	sources, allLack := f.listSources()
+	isForked := make([]bool, len(sources))
 	for _, requiredSequence := range []uint64{0, gap.Last.GetSequence()} {
 		request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: after + 1, RequiredSequence: requiredSequence}
-		for _, source := range sources {
-			changed, isLacking, err := f.backfillFromSource(ctx, gap, source, request)
+		for index, source := range sources {
+			changed, answer, err := f.backfillFromSource(ctx, gap, source, request)
 			if changed || err != nil {
 				return changed, err
 			}
-			allLack = allLack && isLacking
+			allLack, isForked[index] = allLack && answer != answerUnknown, isForked[index] || answer == answerForked
+			if answer == answerForked && source.isPeer {
+				if changed, err := f.shard.JoinGapWithBoundary(ctx, gap); changed || err != nil {
+					return changed, err
+				}
+			}
 		}
 	}
 	changed, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(after+1, gap.Last.GetSequence()-1), f.shard.AddImage)
-	if err != nil || changed || !allLack || !peersLack || gap.Permanent {
+	if err != nil || changed || gap.Permanent {
 		return changed, err
 	}
+	allLack = allLack && peersLack
+	for index, source := range sources {
+		// Another copy answers with the entries after the gap, which is too costly for every attempt.
+		if isForked[index] || source.isPeer && !allLack || source.firstSequence > gap.Last.GetSequence() {
+			continue
+		}
+		changed, isLacking, err := f.splitGapAtNextEntry(ctx, gap, source)
+		if allLack = allLack && isLacking; changed || err != nil {
+			return changed, err
+		}
+	}
+	if !allLack {
+		return false, nil
+	}
 	return false, f.shard.MarkGapPermanent(ctx, gap)
+}
+
+// splitGapAtNextEntry prepares the backfill of a run that reaches neither end of gap. The stores keep such runs when their disks are short.
+func (f *follower) splitGapAtNextEntry(ctx context.Context, gap history.Gap, source entrySource) (isSplit, isLacking bool, err error) {
+	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: gap.After.GetSequence() + 1, SkipsMissingEntries: true}
+	position, sourceErr := findStreamStart(ctx, source, request)
+	if sourceErr != nil {
+		return false, isOutOfRange(sourceErr), nil
+	}
+	isSplit, err = f.shard.SplitGap(ctx, gap, position)
+	return isSplit, position.GetSequence() > gap.After.GetSequence(), err
 }
 
 // fillEpochBoundary takes what the other copies have of the earlier epochs. This copy may have been behind them when
 // it started the new one.
 func (f *follower) fillEpochBoundary(ctx context.Context, gap history.Gap) (changed bool, err error) {
+	if changed, err := f.shard.EndBoundaryAtEpochStart(ctx, gap); changed || err != nil {
+		return changed, err
+	}
 	changed, _, err = f.pullEarlierEpochs(ctx, gap)
 	return changed, err
 }
@@ -101,27 +160,38 @@ func (f *follower) pullEarlierEpochs(ctx context.Context, gap history.Gap) (chan
 	sources, _ := f.listSources()
 	for _, source := range sources {
 		if source.isPeer {
-			changed, isLacking, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
+			changed, answer, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
 			if changed || err != nil {
 				return changed, false, err
 			}
-			allLack = allLack && isLacking
+			allLack = allLack && answer != answerUnknown
 		}
 	}
-	if !f.shard.IsRestorable(gap.Last.GetSequence()) {
-		return false, allLack, nil
+	end := gap.Last.GetSequence()
+	if f.shard.IsRestorable(end) {
+		// The copies' first images of the new epoch are moments apart, which is not worth the transfer of one.
+		var recovery *logentry.RecoveryRow
+		recovery, err = f.shard.ReadRecovery(ctx, end)
+		end = min(recovery.GetStartSequence(), end)
 	}
-	// The copies' first images of the new epoch are moments apart, which is not worth the transfer of one.
-	recovery, err := f.shard.ReadRecovery(ctx, gap.Last.GetSequence())
-	if end := min(recovery.GetStartSequence(), gap.Last.GetSequence()); err == nil && end > first {
+	if err == nil && end > first {
 		added, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
 		return added, allLack && peersLack, err
 	}
 	return false, allLack, err
 }
 
-// backfillFromSource reports whether gap has shrunk, and otherwise whether the source lacks what request selects.
-func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) (changed, isLacking bool, err error) {
+// sourceAnswer says why a source has added nothing to a gap.
+type sourceAnswer int
+
+const (
+	answerUnknown sourceAnswer = iota
+	answerLacking
+	answerForked
+)
+
+// backfillFromSource reports whether gap has shrunk, and otherwise what the source has answered to request.
+func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) (changed bool, answer sourceAnswer, err error) {
 	if request.GetRequiredSequence() != 0 {
 		err = f.backfillEnd(ctx, gap, source, proto.CloneOf(request))
 	} else {
@@ -129,16 +199,20 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 	}
 	switch {
 	case errors.Is(err, history.ErrIncompleteRun):
-		return false, false, nil // The source truncated while it was read, and may still have later entries.
+		return false, answerUnknown, nil // The source truncated while it was read, and may still have later entries.
 	case !isSourceFailure(err):
-		return false, false, fmt.Errorf("backfill: first_sequence=%d source=%s: %w", request.GetFirstSequence(), source.name, err)
+		return false, answerUnknown, fmt.Errorf("backfill: first_sequence=%d source=%s: %w", request.GetFirstSequence(), source.name, err)
 	case !slices.ContainsFunc(f.shard.ListGaps(), gap.HasSameBounds):
 		f.options.Logger.Info("backfilled entries", "shard", f.shard.GetNumber(), "gap_first_sequence", request.GetFirstSequence(), "source", source.name)
-		return true, false, nil
+		return true, answerUnknown, nil
 	case errors.Is(err, history.ErrFork) && !source.isPeer:
-		return false, true, f.shard.MarkGapForked(ctx, gap)
+		return false, answerForked, f.shard.MarkGapForked(ctx, gap)
+	case errors.Is(err, history.ErrFork):
+		return false, answerForked, nil
+	case isOutOfRange(err):
+		return false, answerLacking, nil
 	default:
-		return false, isOutOfRange(err) || errors.Is(err, history.ErrFork), nil
+		return false, answerUnknown, nil
 	}
 }
 
@@ -146,7 +220,7 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 // So a long gap is filled backwards, in parts that each end at an archived hash.
 func (f *follower) backfillEnd(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) error {
 	for {
-		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), gap.Last, pullFrames(ctx, source, request, f.options.FlushInterval, nil))
+		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
 		limit, isLimit := errors.AsType[*history.StagingLimitError](err)
 		if !isLimit {
 			return err

@@ -19,7 +19,7 @@ func (f *follower) skipToNewestEpoch(ctx context.Context) (isSkipped bool, err e
 	// The empty range makes a peer that does not know newest_epoch answer that it has nothing.
 	request := f.buildImageRequest(f.shard.GetHead().GetSequence()+1, 0)
 	request.NewestEpoch = true
-	isSkipped, _, err = f.pullPeerImage(ctx, request, f.shard.AddNewestEpochImage)
+	isSkipped, _, err = f.pullPeerImage(ctx, request, f.observeImage(TaskFollow, f.shard.AddNewestEpochImage))
 	return isSkipped, err
 }
 

@@ -36,11 +36,16 @@ const (
 type entrySource struct {
 	name   string
 	isPeer bool
-	// applied is the position of a store's replica at the last poll.
-	applied *logentry.Position
-	client  interface {
+	// applied and firstSequence describe a store's replica at the last poll.
+	applied       *logentry.Position
+	firstSequence uint64
+	client        interface {
 		PullEntries(context.Context, *nodepb.PullEntriesRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.EntryBatch], error)
 	}
+}
+
+func newStoreSource(replica Replica) entrySource {
+	return entrySource{name: replica.Store.Name, applied: replica.GetApplied(), firstSequence: replica.GetFirstSequence(), client: replica.Store.feed}
 }
 
 // isOutOfRange reports a source's answer that it does not have what was requested.

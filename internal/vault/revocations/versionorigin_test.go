@@ -284,7 +284,7 @@ func TestRevocationListSkipsRecordsWithAnUnknownWriter(t *testing.T) {
 		f.isInGap = true
 		gapEnd := f.putAccount(suspectPrincipal, "suspect", "payout", "read")
 		f.addImage(f.putAccount(ownerPrincipal, "later", "payout", "read"))
-		require.NoError(t, f.shard.BackfillEnd(t.Context(), gapStart, nil, func(yield func([][]byte, error) bool) { yield(f.log.Entries[gapEnd:], nil) }))
+		require.NoError(t, f.shard.BackfillEnd(t.Context(), gapStart, func(yield func([][]byte, error) bool) { yield(f.log.Entries[gapEnd:], nil) }))
 		require.Equal(t, []string{"unknown_writer", "unknown_writer"}, f.listSkipReasons())
 	})
 }

@@ -41,11 +41,16 @@ type Cluster struct {
 	mutex sync.Mutex
 	logs  []*historytest.Log
 	// truncated holds the last sequence that each replica has discarded.
-	truncated    map[replica]uint64
-	isCut        func(store, copyName string) bool
-	forgedRows   map[string][]*logentry.Row
-	afterImage   func(*historytest.Log)
-	acknowledged map[acknowledgement]uint64
+	truncated map[replica]uint64
+	// holes has, by store name, the sequences of shard 0 that it lacks above those.
+	holes map[string]func(sequence uint64) bool
+	// recovery is the row of the last StartEpoch.
+	recovery        *logentry.RecoveryRow
+	areImagesPaused bool
+	isCut           func(store, copyName string) bool
+	forgedRows      map[string][]*logentry.Row
+	afterImage      func(*historytest.Log)
+	acknowledged    map[acknowledgement]uint64
 	// reportedShardCounts overrides what a store describes, by its name.
 	reportedShardCounts map[string]uint32
 	epochs              map[uint32]uint64
@@ -65,7 +70,7 @@ type acknowledgement struct {
 func NewCluster(shardCount uint32) *Cluster {
 	cluster := &Cluster{
 		Addresses: map[string]string{}, truncated: map[replica]uint64{}, acknowledged: map[acknowledgement]uint64{}, reportedShardCounts: map[string]uint32{},
-		epochs: map[uint32]uint64{},
+		epochs: map[uint32]uint64{}, holes: map[string]func(uint64) bool{}, recovery: new(logentry.RecoveryRow),
 	}
 	for shard := range shardCount {
 		cluster.logs = append(cluster.logs, historytest.NewLog(shard))
@@ -111,6 +116,29 @@ func (c *Cluster) Truncate(shard uint32) {
 // TruncateStore is Truncate for one store.
 func (c *Cluster) TruncateStore(name string, shard uint32) {
 	c.UseLog(shard, func(log *historytest.Log) { c.truncated[replica{name, shard}] = log.GetHead().GetSequence() })
+}
+
+// SetHoles makes one store lack the entries of shard 0 that isMissing selects.
+func (c *Cluster) SetHoles(store string, isMissing func(sequence uint64) bool) {
+	c.UseLog(0, func(*historytest.Log) { c.holes[store] = isMissing })
+}
+
+// PauseImages makes the stores hold back the second half of each image while isPaused.
+func (c *Cluster) PauseImages(isPaused bool) {
+	c.UseLog(0, func(*historytest.Log) { c.areImagesPaused = isPaused })
+}
+
+// StartEpoch recovers shard 0 from its head, as a real store does. The epoch starts at the next sequence, which has no entry.
+func (c *Cluster) StartEpoch(start time.Time) {
+	c.UseLog(0, func(log *historytest.Log) {
+		head := log.GetHead()
+		c.recovery = &logentry.RecoveryRow{
+			Epoch: uint64(start.UnixMicro()), StartSequence: head.GetSequence() + 1, StartTime: start.UnixNano(), SourceEnd: &logentry.HistoryEnd{Position: head},
+		}
+		value, _ := c.recovery.MarshalVT() // The generated encoder has no failure case.
+		log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value}}})
+		log.Positions[c.recovery.GetStartSequence()], c.epochs[0] = logentry.ComputeEpochStart(c.recovery), c.recovery.GetEpoch()
+	})
 }
 
 // ForgeImageRows makes one store add rows to its images.
@@ -177,6 +205,27 @@ func (s *store) getFirstSequence(shard uint32) uint64 {
 	return s.cluster.truncated[replica{s.credentials.Identity().Name, shard}] + 1
 }
 
+// lacksEntry requires the cluster's mutex.
+func (s *store) lacksEntry(shard uint32, sequence uint64) bool {
+	isMissing := s.cluster.holes[s.credentials.Identity().Name]
+	return sequence < s.getFirstSequence(shard) || shard == 0 && (sequence == s.cluster.recovery.GetStartSequence() || isMissing != nil && isMissing(sequence))
+}
+
+// findStreamStart requires the cluster's mutex.
+func (s *store) findStreamStart(request *nodepb.PullEntriesRequest) uint64 {
+	shard, first := request.GetShard(), request.GetFirstSequence()
+	if start := request.GetRequiredSequence(); start != 0 {
+		for start > first && !s.lacksEntry(shard, start) && !s.lacksEntry(shard, start-1) {
+			start--
+		}
+		return max(start, first)
+	}
+	for request.GetSkipsMissingEntries() && s.lacksEntry(shard, first) {
+		first++
+	}
+	return first
+}
+
 func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest) (*nodepb.DescribeFeedResponse, error) {
 	response := &nodepb.DescribeFeedResponse{ClusterId: historytest.ClusterID, ShardCount: uint32(len(s.cluster.logs))}
 	return response, s.serve(ctx, func(string) error {
@@ -193,19 +242,19 @@ func (s *store) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRequest)
 }
 
 func (s *store) PullEntries(request *nodepb.PullEntriesRequest, stream grpc.ServerStreamingServer[nodepb.EntryBatch]) error {
-	for next, sendTime := request.GetFirstSequence(), time.Now(); ; {
+	for next, sendTime := uint64(0), time.Now(); ; {
 		var entries [][]byte
 		err := s.serve(stream.Context(), func(string) error {
-			first := s.getFirstSequence(request.GetShard())
-			if next == request.GetFirstSequence() && first <= request.GetRequiredSequence() {
-				next = max(next, first)
+			if next == 0 {
+				next = s.findStreamStart(request)
 			}
-			if next < first {
+			if s.lacksEntry(request.GetShard(), next) {
 				return status.Errorf(codes.OutOfRange, "sequence=%d is truncated", next)
 			}
-			entries = s.cluster.logs[request.GetShard()].Entries
-			entries = entries[min(int(next-1), len(entries)):]
-			entries = entries[:min(len(entries), maxBatchEntries)]
+			all := s.cluster.logs[request.GetShard()].Entries
+			for sequence := next; sequence <= uint64(len(all)) && len(entries) < maxBatchEntries && !s.lacksEntry(request.GetShard(), sequence); sequence++ {
+				entries = append(entries, all[sequence-1])
+			}
 			return nil
 		})
 		if next += uint64(len(entries)); len(entries) > 0 || err == nil && time.Since(sendTime) >= keepaliveInterval {
@@ -235,6 +284,12 @@ func (s *store) ReadImage(request *nodepb.SnapshotRequest, stream grpc.ServerStr
 	if err == nil {
 		err = stream.Send(&nodepb.SnapshotChunk{Position: position, Rows: rows[:len(rows)/2]})
 	}
+	for isPaused := true; isPaused && err == nil; time.Sleep(pollInterval) {
+		err = s.serve(stream.Context(), func(string) error {
+			isPaused = s.cluster.areImagesPaused
+			return nil
+		})
+	}
 	if err == nil {
 		err = stream.Send(&nodepb.SnapshotChunk{Rows: rows[len(rows)/2:]})
 	}
@@ -250,7 +305,26 @@ func (s *store) AcknowledgeArchive(ctx context.Context, request *nodepb.Acknowle
 	})
 }
 
-// ReadRecovery returns an empty row, so the vault takes the first state of an epoch from the stores' images.
-func (s *store) ReadRecovery(ctx context.Context, _ *nodepb.ReadRecoveryRequest) (*logentry.RecoveryRow, error) {
-	return new(logentry.RecoveryRow), s.serve(ctx, func(string) error { return nil })
+// ReadRecovery returns an empty row before StartEpoch, so the vault takes the first state of an epoch from the stores' images.
+func (s *store) ReadRecovery(ctx context.Context, request *nodepb.ReadRecoveryRequest) (*logentry.RecoveryRow, error) {
+	row := new(logentry.RecoveryRow)
+	err := s.serve(ctx, func(string) error {
+		if request.GetShard() == 0 {
+			row = s.cluster.recovery
+		}
+		return nil
+	})
+	return row, err
+}
+
+func (s *store) ReadLineage(ctx context.Context, request *nodepb.SnapshotRequest) (*nodepb.SnapshotChunk, error) {
+	chunk := new(nodepb.SnapshotChunk)
+	return chunk, s.serve(ctx, func(string) error {
+		log := s.cluster.logs[request.GetShard()]
+		chunk.Position = log.GetHead()
+		chunk.Rows = slices.DeleteFunc(log.ComputeRows(chunk.GetPosition().GetSequence()), func(row *logentry.Row) bool {
+			return !slices.Contains(logentry.LineageKinds, logentry.KindOf(row.GetKey()))
+		})
+		return nil
+	})
 }
