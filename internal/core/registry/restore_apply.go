@@ -150,9 +150,8 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
-		// A write to its document keeps the token, unless restoring the account could make it valid or an admin token, or return a scope that it names.
-		live := GetAccountAccess(a.live, uid)
-		if uid != targetUID || !live.Disabled && len(live.ListMissingScopes(row.GetScopes())) == 0 && !HasReservedScope(row.GetScopes()) {
+		if uid != targetUID || !a.mayGainAccess(uid, &row) {
+			a.putValue(a.buildFencedTokenKey(uid, id), nil)
 			a.reportKeptWrite(id.String(), keptToken)
 			return
 		}
@@ -160,6 +159,32 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	}
 	a.deleteTokenRows(a.name, uid, id)
 	a.report.TokensRemoved++
+}
+
+// mayGainAccess reports whether restoring its account or an ancestor could make a live token valid or an admin token, or return a scope
+// that it names. A write to its document does not keep such a token.
+func (a *stepApplier) mayGainAccess(uid uint64, row *logentry.TokenRow) bool {
+	live := GetAccountAccess(a.live, uid)
+	return live.Disabled || len(live.ListMissingScopes(row.GetScopes())) > 0 || HasReservedScope(row.GetScopes()) ||
+		slices.ContainsFunc(row.ListAncestors(), func(id token.ID) bool { return !a.hasToken(uid, id) })
+}
+
+// hasKeptAncestor reports whether an ancestor that the target time lacks has stayed because of a write after the fence.
+func (a *stepApplier) hasKeptAncestor(uid uint64, row *logentry.TokenRow) bool {
+	return slices.ContainsFunc(row.ListAncestors(), func(id token.ID) bool {
+		_, isWritten := a.getValue(a.buildFencedTokenKey(uid, id))
+		return isWritten && a.hasToken(uid, id)
+	})
+}
+
+func (a *stepApplier) hasToken(uid uint64, id token.ID) bool {
+	_, found := a.getValue(logentry.TokenKey(logentry.KindToken, a.name, uid, id))
+	return found
+}
+
+// buildFencedTokenKey returns the key of the row which records that a write after the fence has decided whether a token exists.
+func (a *stepApplier) buildFencedTokenKey(uid uint64, id token.ID) []byte {
+	return logentry.FencedWriteKey(a.fence.GetSequence(), logentry.TokenKey(logentry.KindToken, a.name, uid, id))
 }
 
 // isCreatedAfterFence judges an imported token by its commit time, because all of them have validity.ImportedSequence. A shard's
@@ -295,11 +320,11 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 
 func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
 	key := record.buildKey(logentry.KindToken)
-	_, isDeleted := a.getValue(logentry.FencedWriteKey(a.fence.GetSequence(), key))
+	_, isDeleted := a.getValue(a.buildFencedTokenKey(record.uid, record.id))
 	// The token had lost access at the target time, and was absent when a kept write gave that back to its account.
 	live, withdrawn := GetAccountAccess(a.live, record.uid), action.GetWithdrawnScopes()
 	isEnabledByKeptWrite := action.GetTargetDisabled() && !live.Disabled || len(live.ListMissingScopes(withdrawn)) < len(withdrawn)
-	if isDeleted || isEnabledByKeptWrite || a.ownsBlockedToken(record.uid) {
+	if isDeleted || isEnabledByKeptWrite || a.hasKeptAncestor(record.uid, action.GetRow()) || a.ownsBlockedToken(record.uid) {
 		a.reportKeptWrite(record.id.String(), keptDeletion)
 		return
 	}

@@ -49,7 +49,7 @@ func (f *fixture) applySteps(jobID string, steps ...*nodepb.RestoreStep) *nodepb
 	outcome, err := registry.ApplyRestoreSteps(f, f.GetEnvironment(), request)
 	for _, mutation := range outcome.Mutations {
 		kind := logentry.KindOf(mutation.GetKey())
-		require.True(f.t, kind.IsRestorable() || kind == logentry.KindDeletedAccount || kind == logentry.KindRecreatedAccount || kind == logentry.KindFormerAdmin || kind == logentry.KindRestoreJob, "kind=%#x", kind)
+		require.True(f.t, kind.IsRestorable() || kind == logentry.KindDeletedAccount || kind == logentry.KindRecreatedAccount || kind == logentry.KindFormerAdmin || kind == logentry.KindRestoreJob || kind == logentry.KindFencedWrite, "kind=%#x", kind)
 	}
 	return f.commitRestoreCall(outcome, err)
 }
