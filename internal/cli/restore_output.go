@@ -12,6 +12,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/registry"
 )
 
 // maxPrintedAccounts bounds the text's list of the accounts that regain access, unless all were requested.
@@ -257,6 +258,9 @@ func (app *application) printRestore(job *client.RestoreStatus, approval *vaultv
 			{"Opened by", o.OpenedBy}, {"Approved by", o.ApprovedBy}, {"Open time", o.OpenTime.String()}, {"Close time", o.CloseTime.String()},
 		}, o.restoreChangesOutput.listFields("%d recreated, %d reverted, %d removed"), []field{{"Tokens skipped", formatNonzero(o.TokensSkipped)}})...)
 		printRestoreList(output, []string{"ACCOUNT NOT FULLY RESTORED", "TOKEN", "KEPT"}, o.KeptWriteCount, convertAll(o.KeptWrites, keptWriteOutput.listCells))
+		if slices.ContainsFunc(o.KeptWrites, func(write keptWriteOutput) bool { return write.Field == registry.KeptFederationRule }) {
+			_, _ = fmt.Fprintln(output, "A federation_rule was not recreated, because another rule may have its name. See 'tessaly federation list'.")
+		}
 		printRestoreList(output, []string{"ACCOUNT WRITTEN DURING THE RESTORE", "TOKEN", "UNDONE"}, o.OverriddenWriteCount, convertAll(o.OverriddenWrites, keptWriteOutput.listCells))
 		printRestoreList(output, []string{"ACCOUNT NOT RESTORED (UID CONFLICT)"}, o.ConflictCount, convertAll(o.Conflicts, newSingleCellRow))
 		printRestoreList(output, []string{"PROBLEM"}, 0, convertAll(o.Problems, newSingleCellRow))

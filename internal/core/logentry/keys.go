@@ -62,8 +62,8 @@ const (
 	// KindRestoreJob is keyed by job ID, as by a name, and holds a RestoreJobRow.
 	KindRestoreJob Kind = 0x28
 	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
-	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion. The
-	// common prefix of an account's token keys holds a FencedIssuanceRow, and the document key of UID zero an EarlyProgressRow.
+	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion, or that the job has
+	// kept it. The common prefix of an account's token keys holds a FencedIssuanceRow, and the document key of UID zero an EarlyProgressRow.
 	KindFencedWrite Kind = 0x29
 	// KindRequestBuckets has no further key bytes and lists the time buckets that have KindRequest rows.
 	KindRequestBuckets Kind = 0x2a
@@ -87,6 +87,9 @@ const (
 	// KindFormerAdmin is keyed by name, and holds the 8-byte commit time at which an account of that name last lost a scope to
 	// write or revoke. It is never removed.
 	KindFormerAdmin Kind = 0x38
+	// KindRuleList is keyed by the name of a federation rule, and holds the ID and a SHA-256 of each rule with that name that a
+	// restore may recreate. Another shard's claim of the name removes it.
+	KindRuleList Kind = 0x39
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40

@@ -36,16 +36,21 @@ func NewRuleNameError(name, account string) error {
 	return apierror.New(reasonAlreadyExists, "federation rule=%q already exists, for account=%q; revoke it first, or choose another name", name, account)
 }
 
-func (e *evaluator) findNameClaim(name string) (key []byte, row *logentry.RequestRow) {
+func (t *transaction) findNameClaim(commitTime int64, name string) (key []byte, row *logentry.RequestRow) {
 	// No principal's name has this form.
-	return e.findRequestRow(e.getRequestBuckets(), e.CommitTime, "federation rule", name)
+	return t.findRequestRow(t.getRequestBuckets(), commitTime, "federation rule", name)
 }
 
-// claimRuleName evaluates a request with nodepb.RuleStep.claims_name.
+// claimRuleName evaluates a request with nodepb.RuleStep.claims_name. Only the claim on the new rule's own shard has an account.
 func (e *evaluator) claimRuleName(request *nodepb.WriteRequest) Outcome {
 	result := &tessalyv1.WriteResult{Error: apierror.ToProto(e.access.RequireOperator("create a federation rule"))}
 	if result.GetError() == nil {
-		key, _ := e.findNameClaim(request.GetOperations()[0].GetIssueToken().GetFederationRule().GetName())
+		creation := request.GetOperations()[0].GetIssueToken()
+		name := creation.GetFederationRule().GetName()
+		if creation.GetAccount() == "" && len(e.getListedRules(name)) > 0 {
+			e.deleteRow(logentry.NameKey(logentry.KindRuleList, name))
+		}
+		key, _ := e.findNameClaim(e.CommitTime, name)
 		e.putRow(key, &logentry.RequestRow{CommitTime: e.CommitTime})
 		e.retainRequestBucket(e.getRequestBuckets(), computeBucket(e.CommitTime, requestBucketWidth))
 		result.CommitTime = convertTime(e.CommitTime)
@@ -62,7 +67,7 @@ func (e *evaluator) checkRuleName(request *tessalyv1.IssueTokenRequest) (isAnswe
 	case *nodepb.RuleStep_ConflictingAccount:
 		return true, effect{}, NewRuleNameError(name, step.ConflictingAccount)
 	case *nodepb.RuleStep_ClaimTime:
-		if _, claim := e.findNameClaim(name); claim.GetCommitTime() != step.ClaimTime {
+		if _, claim := e.findNameClaim(e.CommitTime, name); claim.GetCommitTime() != step.ClaimTime {
 			return true, effect{}, ErrRuleNameClaimed
 		}
 	}

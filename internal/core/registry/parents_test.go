@@ -26,8 +26,9 @@ func createRule() *tessalyv1.Operation {
 	return wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", FederationRule: rule})
 }
 
-func TestRestoreKeepsParentsAndRecreatesNoRule(t *testing.T) {
+func TestRestoreKeepsParents(t *testing.T) {
 	f := newFixture(t)
+	f.completeUpgrade()
 	f.write(createAccount("a"))
 	empty := maps.Clone(f.Rows)
 	secret, rule := f.write(issueSecret()).GetTokenId(), f.write(createRule()).GetTokenId()
@@ -45,7 +46,7 @@ func TestRestoreKeepsParentsAndRecreatesNoRule(t *testing.T) {
 	f.write(revokeToken(secret))
 	f.openJob(operator, "undo", nil)
 	f.completeJob("undo", full)
-	require.Nil(t, f.getToken(rule))
+	require.Equal(t, stateActive, f.getToken(rule).GetState())
 	require.True(t, f.getToken(secret).GetClientSecret())
 	require.Equal(t, stateRevoked, f.getToken(child).GetState())
 	f.requireOutcome(failedPrecondition, operator, issueChild(secret))

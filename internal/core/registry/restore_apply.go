@@ -18,10 +18,12 @@ const (
 	keptDocument = "document"
 	keptDeletion = "deleted"
 	keptToken    = "token"
+	// KeptFederationRule is for a rule that stays absent, because another may have its name.
+	KeptFederationRule = "federation_rule"
 )
 
 // stepApplier merges one batch into the live rows. It writes only account, token and document rows, the
-// schedule of the sweep, and the job. Restored rows keep their creation sequence, so the validity rule applies every
+// schedule of the sweep, the records of rule names, and the job. Restored rows keep their creation sequence, so the validity rule applies every
 // revocation to them, whenever it was committed. That rule reads none of a digest, which is therefore repeated for the token's ID.
 type stepApplier struct {
 	*restorer
@@ -157,6 +159,7 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 		}
 		a.reportOverriddenWrite(id.String(), keptDocument)
 	}
+	a.listRemovedRule(a.CommitTime, id, &row)
 	a.deleteTokenRows(a.name, uid, id)
 	a.report.TokensRemoved++
 }
@@ -330,9 +333,12 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 	}
 	// Live state that lacks the issuance, as after a forced recovery, may lack a revocation too.
 	target := action.GetRow()
-	// The vault supplies the row, so a recreated rule could trust any issuer.
-	if !a.isIssuedTo(record.id, record.uid) || target.IsFederationRule() {
+	if !a.isIssuedTo(record.id, record.uid) {
 		a.report.TokensSkipped++
+		return
+	}
+	if target.IsFederationRule() && !a.reserveRuleName(a.CommitTime, record.id, target) {
+		a.reportKeptWrite(record.id.String(), KeptFederationRule)
 		return
 	}
 	// The revocation of the digest could not find the ID if the token was deleted then.
@@ -344,6 +350,7 @@ func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRes
 		WriteBytesPerMinute: target.GetWriteBytesPerMinute(), Imported: target.GetImported(), LifetimeSeconds: target.GetLifetimeSeconds(),
 		CreatedSequence: target.GetCreatedSequence(), CreateTime: target.GetCreateTime(), Revision: a.Sequence,
 		ClientSecret: target.GetClientSecret(), AncestorIds: target.GetAncestorIds(), AncestorSequence: target.GetAncestorSequence(),
+		FederationRule: target.GetFederationRule(),
 	})
 	if len(action.GetDocument()) > 0 {
 		a.putValue(record.buildKey(logentry.KindTokenDocument), action.GetDocument())

@@ -42,14 +42,15 @@ func (f *fixture) openJob(principal *nodepb.Principal, jobID string, keyRange *t
 	return f.commitRestoreCall(registry.OpenRestoreJob(f, f.GetEnvironment(), &nodepb.OpenRestoreJobRequest{Principal: principal, JobId: jobID, Specification: specification}))
 }
 
-// applySteps commits a batch, and checks that it writes no revocation, marker, request or watermark.
+// applySteps commits a batch, and checks that it writes no revocation, marker, request result or watermark.
 func (f *fixture) applySteps(jobID string, steps ...*nodepb.RestoreStep) *nodepb.RestoreJobsResponse {
 	request := &nodepb.ApplyRestoreStepsRequest{JobId: jobID, Steps: steps}
 	require.NoError(f.t, registry.ValidateRestoreSteps(request, 1))
 	outcome, err := registry.ApplyRestoreSteps(f, f.GetEnvironment(), request)
 	for _, mutation := range outcome.Mutations {
 		kind := logentry.KindOf(mutation.GetKey())
-		require.True(f.t, kind.IsRestorable() || kind == logentry.KindDeletedAccount || kind == logentry.KindRecreatedAccount || kind == logentry.KindFormerAdmin || kind == logentry.KindRestoreJob || kind == logentry.KindFencedWrite, "kind=%#x", kind)
+		require.True(f.t, kind.IsRestorable() || kind == logentry.KindDeletedAccount || kind == logentry.KindRecreatedAccount || kind == logentry.KindFormerAdmin || kind == logentry.KindRestoreJob || kind == logentry.KindFencedWrite ||
+			kind == logentry.KindRuleList || kind == logentry.KindRequest && mutation.GetType() == logentry.MutationType_MUTATION_TYPE_DELETE, "kind=%#x", kind)
 	}
 	return f.commitRestoreCall(outcome, err)
 }

@@ -232,7 +232,11 @@ func (s *sweepStep) removeAccountTokens(name string, uid uint64, cursor *[]byte,
 	start := logentry.OwnerKey(logentry.KindToken, name, uid)
 	rows := s.collectRows(start, *cursor, logentry.PrefixEnd(start), limit)
 	for _, row := range rows {
-		s.deleteTokenRows(name, uid, s.parseKey(row.GetKey()).TokenID)
+		id := s.parseKey(row.GetKey()).TokenID
+		if rule := new(logentry.TokenRow); IsFederationRuleRow(id, row.GetValue()) && s.decodeRow(row.GetKey(), row.GetValue(), rule) {
+			s.listRemovedRule(s.CommitTime, id, rule)
+		}
+		s.deleteTokenRows(name, uid, id)
 		*cursor = computeSuccessor(row.GetKey())
 	}
 	return len(rows)

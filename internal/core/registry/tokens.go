@@ -49,6 +49,9 @@ func (e *evaluator) issueToken(request *tessalyv1.IssueTokenRequest) (effect, er
 	}
 	e.checkIssuancePauses(name, account)
 	e.createToken(record, e.Sequence, request.GetDocument())
+	if row.IsFederationRule() {
+		e.listRule(id, row)
+	}
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN, name: name, uid: account.row.GetUid(), hasRevision: true}, nil
 }
 

@@ -136,7 +136,9 @@ func (c *writeCall) claimRuleName(owner *shard) (*nodepb.RuleStep, error) {
 	claim := registry.BuildRuleCreation(&tessalyv1.CreateFederationRuleRequest{
 		Rule: &tessalyv1.FederationRule{Name: c.operations[0].GetIssueToken().GetFederationRule().GetName()},
 	})
-	first, err := selectOnlyResult(c.sendParts("", step, map[*shard]*tessalyv1.Operation{owner: claim}))
+	ownClaim := proto.CloneOf(claim)
+	ownClaim.GetIssueToken().Account = c.operations[0].GetIssueToken().GetAccount()
+	first, err := selectOnlyResult(c.sendParts("", step, map[*shard]*tessalyv1.Operation{owner: ownClaim}))
 	if err != nil {
 		return nil, err
 	}

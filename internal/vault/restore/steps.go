@@ -81,7 +81,7 @@ func (a *accountChanges) newMessage() *nodepb.RestoreStep {
 
 // isRestorableToken includes the tokens of a UID that was already deleted at the target time.
 func (c *comparison) isRestorableToken(change *rowChange) bool {
-	return change.target != nil && change.key.TokenID.Expiry() > c.watermark && !registry.IsFederationRuleRow(change.key.TokenID, change.target.Value)
+	return change.target != nil && change.key.TokenID.Expiry() > c.watermark
 }
 
 func (c *comparison) emitAccountStep(ctx context.Context, account *accountChanges, emit func(step) error) error {
