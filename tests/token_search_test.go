@@ -119,7 +119,7 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	})
 	page, err := callUntilAnswered(c, func() (*tessalyv1.ListTokensResponse, error) {
 		return tessalyv1.NewRegistryServiceClient(c.dialGateway("c1")).SearchTokens(c.ctx,
-			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Hour)})
+			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Since(unused.CommitTime))})
 	})
 	require.NoError(t, err)
 	require.Empty(t, page.GetTokens())

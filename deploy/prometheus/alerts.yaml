@@ -123,11 +123,16 @@ groups:
           summary: "{{ $labels.principal }} adds a scope to accounts that it has not granted in the last week."
       - alert: TessalyUnusualRevocationRate
         expr: |
-          sum(rate(tessaly_gateway_write_operations_total{operation=~"revoke_token|revoke_account|revoke_account_tokens",outcome="committed"}[2m]))
-            > 10 + 5 * (sum(rate(tessaly_gateway_write_operations_total{operation=~"revoke_token|revoke_account|revoke_account_tokens",outcome="committed"}[20m] offset 5m)) or vector(0))
+          sum(rate(tessaly_gateway_write_operations_total{operation=~"revoke_token|revoke_account|revoke_account_tokens|rotate_token",outcome="committed"}[2m]))
+            > 0.5 + 5 * (sum(rate(tessaly_gateway_write_operations_total{operation=~"revoke_token|revoke_account|revoke_account_tokens|rotate_token",outcome="committed"}[20m] offset 5m)) or vector(0))
         labels: {severity: critical}
         annotations:
           summary: Revocations, which no restore undoes, run at over five times their recent rate.
+      - alert: TessalyRevocationLimitReached
+        expr: sum(increase(tessaly_gateway_revocation_limit_refusals_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An admin token revokes as fast as its rate limit allows, and no restore undoes that.
       - alert: TessalyPrefixRevoked
         expr: sum(increase(tessaly_gateway_write_operations_total{operation="revoke_prefix",outcome="committed"}[10m])) > 0
         labels: {severity: warning}

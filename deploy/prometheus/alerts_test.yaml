@@ -217,6 +217,21 @@ tests:
         eval_time: 33m
         exp_samples: []
 
+  # An admin token at the default limit of one revocation per second.
+  - interval: 1m
+    input_series:
+      - {series: 'tessaly_gateway_write_operations_total{instance="a1",operation="rotate_token",outcome="committed"}', values: 0x29 60+60x10}
+      - {series: 'tessaly_gateway_revocation_limit_refusals_total{instance="a1"}', values: 0x29 1x10}
+    promql_expr_test:
+      - expr: ALERTS{alertname=~".*Revocation.*"}
+        eval_time: 28m
+        exp_samples: []
+      - expr: ALERTS{alertname=~".*Revocation.*"}
+        eval_time: 33m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="TessalyUnusualRevocationRate",alertstate="firing",severity="critical"}', value: 1}
+          - {labels: 'ALERTS{alertname="TessalyRevocationLimitReached",alertstate="firing",severity="critical"}', value: 1}
+
   - interval: 1m
     input_series:
       - {series: 'tessaly_gateway_write_operations_total{instance="a1",operation="revoke_prefix",outcome="committed"}', values: 0x29 1x10}

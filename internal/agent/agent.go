@@ -56,7 +56,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer registryClient.Close()
-	checks := &checkService{client: registryClient}
+	checks := &checkService{client: registryClient, logger: options.Logger}
+	checks.refusalLog.Interval = refusalLogInterval
 	var renewer *tokenfile.Renewer
 	if options.Renewal.TokenFile != "" {
 		renewer = tokenfile.New(options.Renewal, registryClient, options.Client)

@@ -2,8 +2,11 @@ package agent
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
@@ -13,10 +16,15 @@ import (
 	"github.com/tessaly/registry/internal/gateway/adapter"
 )
 
+const refusalLogInterval = time.Minute
+
 // checkService forwards checks. The client reads the send time after a check has arrived, so a caller's own is not needed.
 type checkService struct {
 	tessalyv1.UnimplementedCheckServiceServer
 	client *client.Client
+	logger *slog.Logger
+	// refusalLog limits the log lines about the agent's own credential.
+	refusalLog rate.Sometimes
 }
 
 func (s *checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
@@ -33,14 +41,20 @@ func (s *checkService) forwardCheck(ctx context.Context, tokenString string, req
 	}
 	// A hedged copy of the check can outlive the call.
 	result, err := s.client.Check(ctx, strings.Clone(tokenString))
-	return convertResult(&result, err, requirement, storage)
+	return s.convertResult(&result, err, requirement, storage)
 }
 
-func convertResult(result *client.CheckResult, err error, requirement registry.Requirement, storage *tessalyv1.CheckResponse,
+func (s *checkService) convertResult(result *client.CheckResult, err error, requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
-	switch {
+	switch reason := client.ReasonOf(err); {
+	case reason == client.ReasonUnauthenticated || reason == client.ReasonPermissionDenied:
+		// That says nothing about the caller's token, and 401 or 403 would.
+		s.refusalLog.Do(func() {
+			s.logger.Error("the gateways refuse the agent's credential, so no token can be checked", "error", err)
+		})
+		return nil, apierror.New(client.ReasonUnavailable, "the gateways refuse the agent's credential: %v", err)
 	case err != nil:
-		return nil, apierror.New(client.ReasonOf(err), "%w", err)
+		return nil, apierror.New(reason, "%w", err)
 	case result.Valid:
 		*storage = tessalyv1.CheckResponse{
 			Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: result.Account, AccountUid: result.AccountUID,
@@ -77,7 +91,7 @@ func (c httpChecker) StartCheck(_ context.Context, _, _ []string, tokenString st
 		return
 	}
 	c.client.CheckAsync(strings.Clone(tokenString), client.CheckHandlerFunc(func(result client.CheckResult, err error) {
-		checked, err := convertResult(&result, err, requirement, storage)
+		checked, err := c.convertResult(&result, err, requirement, storage)
 		responder.Post(func() { responder.Respond(checked, err) })
 	}))
 }

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // maxConfirmationSkew is how far a node's clock may be from the time that an operator confirms.
@@ -30,6 +32,9 @@ func (v *vaultService) ExtendRetention(ctx context.Context, request *vaultv1.Ext
 }
 
 func (v *vaultService) AddLegalHold(ctx context.Context, request *vaultv1.LegalHoldRequest) (*vaultv1.PolicyResponse, error) {
+	if redactSecrets(request.GetName()) != request.GetName() {
+		return nil, status.Error(codes.InvalidArgument, "the hold's name contains a token secret, which logs and the status would show; use the token's ID")
+	}
 	return changePolicy(ctx, v.server, request, vaultv1.VaultServiceClient.AddLegalHold, nil, func(shard *history.Shard) error {
 		return shard.AddLegalHold(ctx, request.GetName())
 	})
@@ -37,6 +42,12 @@ func (v *vaultService) AddLegalHold(ctx context.Context, request *vaultv1.LegalH
 
 func (v *vaultService) ReleaseLegalHold(ctx context.Context, request *vaultv1.LegalHoldRequest) (*vaultv1.PolicyResponse, error) {
 	return changePolicy(ctx, v.server, request, vaultv1.VaultServiceClient.ReleaseLegalHold, nil, func(shard *history.Shard) error {
+		// An earlier release has accepted names with a secret, which the status redacts.
+		for _, name := range shard.GetState().GetLegalHolds() {
+			if name != request.GetName() && redactSecrets(name) == request.GetName() {
+				return shard.ReleaseLegalHold(ctx, name)
+			}
+		}
 		return shard.ReleaseLegalHold(ctx, request.GetName())
 	})
 }
@@ -73,7 +84,7 @@ func changePolicy[Request any](ctx context.Context, s *Server, request Request,
 	for _, result := range callCopy(ctx, s, func() (*vaultv1.PolicyResponse, error) {
 		response, err := s.changeLocalPolicy(selected, change)
 		method, _ := grpc.Method(ctx)
-		s.logger.Info("policy change", "operator", s.getOperator(ctx), "method", method, "request", fmt.Sprint(request), "error", err)
+		s.logger.Info("policy change", "operator", s.getOperator(ctx), "method", method, "request", redactSecrets(fmt.Sprint(request)), "error", err)
 		return response, err
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.PolicyResponse, error) {
 		return forward(vaultv1.NewVaultServiceClient(connection), ctx, request)
@@ -106,4 +117,14 @@ func (s *Server) changeLocalPolicy(selected []uint32, change func(*history.Shard
 		response.ShardCount++
 	}
 	return response, nil
+}
+
+func redactSecrets(text string) string { return string(registry.RedactSecrets([]byte(text))) }
+
+// listLegalHolds returns the names of the holds as operators see them.
+func listLegalHolds(state *vaultpb.ShardState) (names []string) {
+	for _, name := range state.GetLegalHolds() {
+		names = append(names, redactSecrets(name))
+	}
+	return names
 }

@@ -101,7 +101,7 @@ func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
 	described := &vaultv1.ShardStatus{
 		Shard: status.Shard.GetNumber(), Node: s.config.Name, Source: status.Source,
 		ArchivedSequence: head.GetSequence(), ArchivedThrough: convertTime(head.GetCommitTime()), Hash: head.GetHash(),
-		Epoch: uint32(1 + len(state.GetEpochs())), Retention: durationpb.New(time.Duration(state.GetRetention())), LegalHolds: state.GetLegalHolds(),
+		Epoch: uint32(1 + len(state.GetEpochs())), Retention: durationpb.New(time.Duration(state.GetRetention())), LegalHolds: listLegalHolds(state),
 		FutureEntryCount: state.GetFlags().GetFutureCount(), LateEntryCount: state.GetFlags().GetLateCount(),
 		RemainingManifests: status.Shard.CountRemainingManifests(),
 	}

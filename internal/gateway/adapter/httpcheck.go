@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"context"
 	"net/http"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -46,7 +47,8 @@ func (c *httpCheck) run() {
 		inline.Defer()
 		checker.StartCheck(ctx, c.authorization, bootID, c.tokenString, c.sendTime, c.requirement, &c.checked, c)
 	} else {
-		c.Respond(checker.Check(ctx, c.authorization, bootID, c.tokenString, c.sendTime, c.requirement, &c.checked))
+		// net/http cancels the context when the caller half-closes its connection. A check has its own timeout.
+		c.Respond(checker.Check(context.WithoutCancel(ctx), c.authorization, bootID, c.tokenString, c.sendTime, c.requirement, &c.checked))
 	}
 }
 

@@ -29,15 +29,17 @@ func (c *writeCall) chargeRevocations() error {
 		return admit.ErrMustWait
 	}
 	c.unpaid = revocationCharge{}
-	if err := c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge); err == nil || !c.isProvisional ||
-		apierror.ReasonOf(err) != tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
-		return err
-	}
+	err := c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 	// The limit may just have been raised.
-	if err := c.confirmAuthorization(c.ctx); err != nil {
-		return err
+	if c.isProvisional && apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+		if err = c.confirmAuthorization(c.ctx); err == nil {
+			err = c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
+		}
 	}
-	return c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
+	if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+		c.writer.metrics.limitedRevocations.Inc()
+	}
+	return err
 }
 
 // commit sends the parts, and finishes the call once all that they withdraw has taken effect.

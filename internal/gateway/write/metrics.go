@@ -14,6 +14,7 @@ type metrics struct {
 	// committedOperations holds the series of operations that almost every write uses, by the type of its kind.
 	committedOperations map[reflect.Type]prometheus.Counter
 	writeDuration       prometheus.Histogram
+	limitedRevocations  prometheus.Counter
 	// refusedByBacklog is the series of refusedRequests for the writes to a slow shard.
 	refusedByBacklog prometheus.Counter
 }
@@ -27,6 +28,9 @@ func newMetrics(options Options) *metrics {
 		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Namespace: "tessaly", Subsystem: "gateway", Name: "write_duration_seconds", Help: "Time from forwarding a write to its result.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+		limitedRevocations: factory.NewCounter(prometheus.CounterOpts{
+			Namespace: "tessaly", Subsystem: "gateway", Name: "revocation_limit_refusals_total", Help: "Requests that a principal's revocation rate limit has refused.",
 		}),
 		refusedByBacklog: options.Admission.RefusedRequests.WithLabelValues("shard_backlog"),
 	}
