@@ -15,6 +15,8 @@ const (
 	maxUncheckedDuration = 900 * time.Millisecond
 	// recheckInterval leaves a check the rest of maxUncheckedDuration for a failover.
 	recheckInterval = 250 * time.Millisecond
+	// minRecheckDuration is the least part of maxUncheckedDuration with which a request is admitted.
+	minRecheckDuration = 50 * time.Millisecond
 )
 
 // watch is the state of an admitted request, whose token may be refused later.
@@ -34,7 +36,7 @@ func (a *Authorizer) admitRequest(parent context.Context, secret string) (contex
 	checkTime := time.Now()
 	ctx, refusal := a.checkToken(parent, secret)
 	// An answer after a failover leaves too little of maxUncheckedDuration for the next check.
-	if refusal == nil && time.Since(checkTime) > maxUncheckedDuration/2 {
+	if refusal == nil && time.Since(checkTime) > maxUncheckedDuration-minRecheckDuration {
 		checkTime = time.Now()
 		ctx, refusal = a.checkToken(parent, secret)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +14,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -119,7 +121,10 @@ func (s *Server) changeLocalPolicy(selected []uint32, change func(*history.Shard
 	return response, nil
 }
 
-func redactSecrets(text string) string { return string(registry.RedactSecrets([]byte(text))) }
+// redactSecrets also drops a secret's prefix, for which scanners search logs.
+func redactSecrets(text string) string {
+	return strings.ReplaceAll(string(registry.RedactSecrets([]byte(text))), token.Prefix+"REDACTED", "REDACTED")
+}
 
 // listLegalHolds returns the names of the holds as operators see them.
 func listLegalHolds(state *vaultpb.ShardState) (names []string) {
