@@ -32,7 +32,7 @@ func TestThrottleSendsOnlyWhatTheGatewayAccepts(t *testing.T) {
 
 func TestThrottledAttemptIsNoReplyOfTheGateway(t *testing.T) {
 	g := &gateway{client: &Client{}}
-	_, err := g.runAttempt(t.Context(), time.Hour, false, func(context.Context, *attempt) error { return errThrottled })
+	_, err := g.runAttempt(t.Context(), time.Hour, time.Hour, func(context.Context, *attempt) error { return errThrottled })
 	require.ErrorIs(t, err, errThrottled)
 	require.Zero(t, g.lastReplyTime.Load())
 }

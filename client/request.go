@@ -59,7 +59,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
 	var failure *Error
 	var triedGateways, rejectingGateways uint64
-	attemptCount, hasReachedGateway := 0, false
+	attemptCount, abandonedCount, hasReachedGateway := 0, 0, false
 	for c.lifetime.Err() == nil {
 		g := c.selectRequestGateway(triedGateways)
 		if triedGateways&g.bit != 0 {
@@ -72,10 +72,16 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		}
 		startTime := c.readElapsed()
 		// If every gateway seems silent, they or this process are busy, and further attempts would add load.
-		mayAbandon := attemptCount < len(c.routing.Load().gateways)
+		watchDelay := attemptTimeout
+		if attemptCount < len(c.routing.Load().gateways) {
+			watchDelay = computeWatchDelay(abandonedCount)
+		}
 		isRevocation := false
-		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, mayAbandon, func(ctx context.Context, connection *attempt) error {
+		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, watchDelay, func(ctx context.Context, connection *attempt) error {
 			err := send(ctx, connection)
+			if errors.Is(ctx.Err(), context.Canceled) {
+				abandonedCount++
+			}
 			isRevocation = connection.ClientConn == g.revocationConnection
 			return err
 		})
@@ -118,14 +124,14 @@ func (c *Client) waitForOverloadRetry(ctx context.Context) bool {
 	return c.overloadRetries.Wait(ctx) == nil
 }
 
-// runAttempt calls send. If mayAbandon is set, it cancels the call once the gateway has failed.
+// runAttempt calls send. From watchDelay on, it cancels the call once the gateway has failed.
 func (g *gateway) runAttempt(
-	ctx context.Context, timeout time.Duration, mayAbandon bool, send func(context.Context, *attempt) error,
+	ctx context.Context, timeout, watchDelay time.Duration, send func(context.Context, *attempt) error,
 ) (mayHaveArrived bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if mayAbandon {
-		defer time.AfterFunc(silenceCheckDelay, func() {
+	if watchDelay < timeout {
+		defer time.AfterFunc(watchDelay, func() {
 			if g.waitForFailure(ctx) {
 				cancel()
 			}

@@ -31,6 +31,13 @@ const (
 	maxPreferenceAge = time.Second
 )
 
+// computeWatchDelay returns how long an attempt runs before its first health check. If abandonedCount gateways have seemed
+// silent, the client is probably far from all of them, and each needs several round trips for its handshakes.
+func computeWatchDelay(abandonedCount int) time.Duration {
+	const growthBits, maxGrowthCount = 3, 3
+	return silenceCheckDelay << (growthBits * min(max(abandonedCount-1, 0), maxGrowthCount))
+}
+
 // preference is the result of a health check of tessalyv1.PreferenceHealthService.
 type preference int
 

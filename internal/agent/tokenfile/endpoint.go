@@ -65,18 +65,33 @@ func (e *endpoint) exchangeAssertion(ctx context.Context, assertion string) (sec
 	return "", 0, cmp.Or(err, errors.New("no gateway has an http_address"))
 }
 
-// listAddresses returns the gateways' HTTP addresses in random order, but those of the agent's zone first.
-func (e *endpoint) listAddresses(ctx context.Context) (addresses []string, err error) {
+func (e *endpoint) listAddresses(ctx context.Context) ([]string, error) {
 	response, err := e.cluster.ListEndpoints(ctx, new(tessalyv1.ListEndpointsRequest))
 	if err != nil {
 		return nil, fmt.Errorf("list the gateways: %w", err)
 	}
-	for _, index := range rand.Perm(len(response.GetEndpoints())) {
-		if gateway := response.GetEndpoints()[index]; gateway.GetZone() == e.zone {
-			addresses = slices.Insert(addresses, 0, gateway.GetHttpAddress())
+	return orderAddresses(response.GetEndpoints(), e.zone), nil
+}
+
+// orderAddresses returns the gateways' HTTP addresses in rounds of a random one of each zone, so that a silent zone costs one
+// attempt. Each round starts with ownZone.
+func orderAddresses(gateways []*tessalyv1.Endpoint, ownZone string) []string {
+	var rounds [][]string
+	countsByZone := map[string]int{}
+	for _, index := range rand.Perm(len(gateways)) {
+		address, zone := gateways[index].GetHttpAddress(), gateways[index].GetZone()
+		if address == "" {
+			continue
+		}
+		round := countsByZone[zone]
+		if countsByZone[zone]++; round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		if zone == ownZone {
+			rounds[round] = slices.Insert(rounds[round], 0, address)
 		} else {
-			addresses = append(addresses, gateway.GetHttpAddress())
+			rounds[round] = append(rounds[round], address)
 		}
 	}
-	return slices.DeleteFunc(addresses, func(address string) bool { return address == "" }), nil
+	return slices.Concat(rounds...)
 }
