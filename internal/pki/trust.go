@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -12,8 +13,11 @@ import (
 	"time"
 )
 
-// maxVerifiedCertificates bounds the cache of verification results.
+// maxVerifiedCertificates bounds each cache of verification results.
 const maxVerifiedCertificates = 1 << 16
+
+// rejectionLifetime is how long a rejection is cached. It is short, because a certificate may be valid from a later time.
+const rejectionLifetime = time.Second
 
 // Files names the PEM files of one process. A CA file may hold several certificates, as it does
 // during a rotation. An empty name means that the process has no such file.
@@ -68,6 +72,13 @@ type trust struct {
 	verifiedMutex sync.RWMutex
 	// verified is keyed by the DER encoding of a leaf certificate.
 	verified map[string]verification
+	// rejected is keyed by a hash of the whole chain, so that a wrong intermediate does not affect the leaf's holder.
+	rejected map[[sha256.Size]byte]rejection
+}
+
+type rejection struct {
+	err    error
+	expiry time.Time
 }
 
 type verification struct {
@@ -78,7 +89,7 @@ type verification struct {
 }
 
 func parseTrust(files Files, contents fileContents) (*trust, error) {
-	t := &trust{contents: contents, authorities: map[Domain][]*x509.Certificate{}, verified: map[string]verification{}}
+	t := &trust{contents: contents, authorities: map[Domain][]*x509.Certificate{}, verified: map[string]verification{}, rejected: map[[sha256.Size]byte]rejection{}}
 	var err error
 	if t.authorities[DomainLive], err = parseAuthorities(files.LiveCAFile, contents.liveCA); err != nil {
 		return nil, err
@@ -130,18 +141,39 @@ func (t *trust) getVerification(chain []*x509.Certificate, now time.Time) (verif
 	if found && !now.After(result.expiry) {
 		return result, nil
 	}
+	chainKey := hashChain(chain)
+	t.verifiedMutex.RLock()
+	rejected := t.rejected[chainKey]
+	t.verifiedMutex.RUnlock()
+	if now.Before(rejected.expiry) {
+		return verification{}, rejected.err
+	}
 
 	result, err := t.verify(chain, now)
-	if err != nil {
-		return verification{}, fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
-	}
 	t.verifiedMutex.Lock()
 	defer t.verifiedMutex.Unlock()
+	if err != nil {
+		if len(t.rejected) >= maxVerifiedCertificates {
+			clear(t.rejected)
+		}
+		err = fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
+		t.rejected[chainKey] = rejection{err, now.Add(rejectionLifetime)}
+		return verification{}, err
+	}
 	if len(t.verified) >= maxVerifiedCertificates {
 		clear(t.verified)
 	}
 	t.verified[string(leaf.Raw)] = result
 	return result, nil
+}
+
+func hashChain(chain []*x509.Certificate) (digest [sha256.Size]byte) {
+	hash := sha256.New()
+	for _, certificate := range chain {
+		hash.Write(certificate.Raw)
+	}
+	hash.Sum(digest[:0])
+	return digest
 }
 
 func (t *trust) verify(chain []*x509.Certificate, now time.Time) (verification, error) {
