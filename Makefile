@@ -107,7 +107,7 @@ release:
 		name=tessaly-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			$(GO) build -trimpath -ldflags=-s -o "$(RELEASE_DIRECTORY)/$$name/tessaly" ./cmd/tessaly; \
-		cp -R $(wildcard README.md LICENSE) docs deploy api/openapi.swagger.json "$(RELEASE_DIRECTORY)/$$name"; \
+		cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs deploy api/openapi.swagger.json "$(RELEASE_DIRECTORY)/$$name"; \
 		tar -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" -C "$(RELEASE_DIRECTORY)" $$name; \
 		rm -r "$(RELEASE_DIRECTORY)/$$name"; \
 	done

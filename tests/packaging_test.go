@@ -51,6 +51,7 @@ func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 	runProgram(t, directory, "shasum", "-a", "256", "--check", "SHA256SUMS")
 	runProgram(t, directory, "tar", "-xzf", name+".tar.gz")
 	require.FileExists(t, filepath.Join(directory, name, "deploy", "systemd", "tessaly.service"))
+	require.FileExists(t, filepath.Join(directory, name, "CHANGELOG.md"))
 	binary := filepath.Join(directory, name, "tessaly")
 	if runtime.GOOS == "linux" {
 		file, err := elf.Open(binary)

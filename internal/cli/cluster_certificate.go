@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -89,6 +90,12 @@ func runIssueCertificate(command *cobra.Command, app *application, directory pro
 	}
 	if request.Identity.Role.IsMember() {
 		request.Hosts = provision.AddLoopbackHosts(request.Hosts)
+		for _, host := range pki.ReadHosts(outputPrefix+".crt", request.Identity) {
+			if !slices.Contains(request.Hosts, host) {
+				request.Hosts = append(request.Hosts, host)
+				app.printProgress("Keeping host=%s of %s.crt. To drop it, delete that file first.", host, outputPrefix)
+			}
+		}
 	}
 	pair, err := authority.Issue(request)
 	if err != nil {

@@ -202,3 +202,24 @@ func FormatFingerprint(certificate *x509.Certificate) string {
 func FormatSerial(certificate *x509.Certificate) string {
 	return serialPrefix + certificate.SerialNumber.Text(16)
 }
+
+// ReadHosts returns the hosts of the certificate in certificateFile, if that is readable and has the role and name of identity.
+func ReadHosts(certificateFile string, identity Identity) []string {
+	content, _ := os.ReadFile(certificateFile) // Without the file there is no block.
+	block, _ := pem.Decode(normalizePEM(string(content)))
+	if block == nil {
+		return nil
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	if found, err := parseIdentity(certificate); err != nil || found.Role != identity.Role || found.Name != identity.Name {
+		return nil
+	}
+	hosts := certificate.DNSNames
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
+}
