@@ -747,9 +747,11 @@ type RaftSnapshotChunk struct {
 	Header *RaftHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Group  uint32      `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The sender's term as leader.
-	Term          uint64            `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Applied       *RaftAppliedState `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Data          []byte            `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Term    uint64            `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Applied *RaftAppliedState `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Data    []byte            `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// The group has no quorum of voters with its state. The receiver applies no rate limit to such a chunk.
+	IsUrgent      bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *RaftSnapshotChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RaftSnapshotChunk) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // RaftAppliedState is also a disk format: state machines store it with their data.
@@ -1972,13 +1981,14 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\fon_probation\x18\v \x01(\bR\vonProbation\x12\x16\n" +
 	"\x06groups\x18\f \x03(\rR\x06groups\x12\x14\n" +
 	"\x05terms\x18\r \x03(\x04R\x05terms\x12%\n" +
-	"\x0ecommit_indexes\x18\x0e \x03(\x04R\rcommitIndexesJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"\x0ecommit_indexes\x18\x0e \x03(\x04R\rcommitIndexesJ\x04\b\x04\x10\x05\"\xe0\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12;\n" +
 	"\aapplied\x18\x04 \x01(\v2!.tessaly.node.v1.RaftAppliedStateR\aapplied\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xe5\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"\xe5\x01\n" +
 	"\x10RaftAppliedState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

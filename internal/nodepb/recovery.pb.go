@@ -73,8 +73,12 @@ type InspectGroupsResponse struct {
 	FormerHost string `protobuf:"bytes,20,opt,name=former_host,json=formerHost,proto3" json:"former_host,omitempty"`
 	// The groups whose verified replica is in a cold-start wait that may not end by itself.
 	UnprovenGroups []uint32 `protobuf:"varint,30,rep,packed,name=unproven_groups,json=unprovenGroups,proto3" json:"unproven_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The vault copies that report to the store.
+	ReachableCopies []string `protobuf:"bytes,31,rep,name=reachable_copies,json=reachableCopies,proto3" json:"reachable_copies,omitempty"`
+	// The epochs that this process has seeded, by shard.
+	SeededEpochs  map[uint32]*SeededEpoch `protobuf:"bytes,32,rep,name=seeded_epochs,json=seededEpochs,proto3" json:"seeded_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectGroupsResponse) Reset() {
@@ -170,6 +174,259 @@ func (x *InspectGroupsResponse) GetUnprovenGroups() []uint32 {
 	return nil
 }
 
+func (x *InspectGroupsResponse) GetReachableCopies() []string {
+	if x != nil {
+		return x.ReachableCopies
+	}
+	return nil
+}
+
+func (x *InspectGroupsResponse) GetSeededEpochs() map[uint32]*SeededEpoch {
+	if x != nil {
+		return x.SeededEpochs
+	}
+	return nil
+}
+
+type SeededEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The vault copies whose history of the shard the epoch's first state includes.
+	IncludedCopies []string `protobuf:"bytes,2,rep,name=included_copies,json=includedCopies,proto3" json:"included_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SeededEpoch) Reset() {
+	*x = SeededEpoch{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeededEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeededEpoch) ProtoMessage() {}
+
+func (x *SeededEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeededEpoch.ProtoReflect.Descriptor instead.
+func (*SeededEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SeededEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SeededEpoch) GetIncludedCopies() []string {
+	if x != nil {
+		return x.IncludedCopies
+	}
+	return nil
+}
+
+type RunSharedMergeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epochs of the recovered shards, by shard.
+	Epochs map[uint32]uint64 `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The stores whose replicas are read.
+	Sources []*SharedMergeSource `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// A tessaly.v1.UndatedPrefixAction.
+	UndatedPrefixes int32 `protobuf:"varint,3,opt,name=undated_prefixes,json=undatedPrefixes,proto3" json:"undated_prefixes,omitempty"`
+	// As in the acceptance. A merge that could omit a shard's leader does not serve an acceptance that cannot.
+	AllowMissingCopies bool `protobuf:"varint,4,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RunSharedMergeRequest) Reset() {
+	*x = RunSharedMergeRequest{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunSharedMergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunSharedMergeRequest) ProtoMessage() {}
+
+func (x *RunSharedMergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunSharedMergeRequest.ProtoReflect.Descriptor instead.
+func (*RunSharedMergeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RunSharedMergeRequest) GetEpochs() map[uint32]uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *RunSharedMergeRequest) GetSources() []*SharedMergeSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *RunSharedMergeRequest) GetUndatedPrefixes() int32 {
+	if x != nil {
+		return x.UndatedPrefixes
+	}
+	return 0
+}
+
+func (x *RunSharedMergeRequest) GetAllowMissingCopies() bool {
+	if x != nil {
+		return x.AllowMissingCopies
+	}
+	return false
+}
+
+type SharedMergeSource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The shards of which the store has a state, ascending.
+	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedMergeSource) Reset() {
+	*x = SharedMergeSource{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedMergeSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedMergeSource) ProtoMessage() {}
+
+func (x *SharedMergeSource) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedMergeSource.ProtoReflect.Descriptor instead.
+func (*SharedMergeSource) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SharedMergeSource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedMergeSource) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type RunSharedMergeResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IsComplete bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Revocations, counted once for each shard. total_count is zero while the stores are read.
+	MergedCount   uint64 `protobuf:"varint,2,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	TotalCount    uint64 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunSharedMergeResponse) Reset() {
+	*x = RunSharedMergeResponse{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunSharedMergeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunSharedMergeResponse) ProtoMessage() {}
+
+func (x *RunSharedMergeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunSharedMergeResponse.ProtoReflect.Descriptor instead.
+func (*RunSharedMergeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RunSharedMergeResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *RunSharedMergeResponse) GetMergedCount() uint64 {
+	if x != nil {
+		return x.MergedCount
+	}
+	return 0
+}
+
+func (x *RunSharedMergeResponse) GetTotalCount() uint64 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
 // WitnessedPosition is a committed position that a process outside the shard's Raft group has seen.
 type WitnessedPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +441,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +453,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +466,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessedPosition) GetShard() uint32 {
@@ -242,7 +499,7 @@ type CompareHistoryRequest struct {
 
 func (x *CompareHistoryRequest) Reset() {
 	*x = CompareHistoryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +511,7 @@ func (x *CompareHistoryRequest) String() string {
 func (*CompareHistoryRequest) ProtoMessage() {}
 
 func (x *CompareHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +524,7 @@ func (x *CompareHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CompareHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareHistoryRequest) GetPositions() []*WitnessedPosition {
@@ -287,7 +544,7 @@ type CompareHistoryResponse struct {
 
 func (x *CompareHistoryResponse) Reset() {
 	*x = CompareHistoryResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +556,7 @@ func (x *CompareHistoryResponse) String() string {
 func (*CompareHistoryResponse) ProtoMessage() {}
 
 func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +569,7 @@ func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CompareHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareHistoryResponse) GetMissingPositions() []*WitnessedPosition {
@@ -334,7 +591,7 @@ type ReadEpochStartRequest struct {
 
 func (x *ReadEpochStartRequest) Reset() {
 	*x = ReadEpochStartRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +603,7 @@ func (x *ReadEpochStartRequest) String() string {
 func (*ReadEpochStartRequest) ProtoMessage() {}
 
 func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +616,7 @@ func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartRequest.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadEpochStartRequest) GetShard() uint32 {
@@ -395,7 +652,7 @@ type ReadEpochStartResponse struct {
 
 func (x *ReadEpochStartResponse) Reset() {
 	*x = ReadEpochStartResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +664,7 @@ func (x *ReadEpochStartResponse) String() string {
 func (*ReadEpochStartResponse) ProtoMessage() {}
 
 func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +677,7 @@ func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartResponse.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadEpochStartResponse) GetEntries() []*logentry.Entry {
@@ -469,7 +726,7 @@ type InspectedReplica struct {
 
 func (x *InspectedReplica) Reset() {
 	*x = InspectedReplica{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +738,7 @@ func (x *InspectedReplica) String() string {
 func (*InspectedReplica) ProtoMessage() {}
 
 func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +751,7 @@ func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedReplica.ProtoReflect.Descriptor instead.
 func (*InspectedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectedReplica) GetLeading() bool {
@@ -623,7 +880,7 @@ type ReplaceTopologyRequest struct {
 
 func (x *ReplaceTopologyRequest) Reset() {
 	*x = ReplaceTopologyRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +892,7 @@ func (x *ReplaceTopologyRequest) String() string {
 func (*ReplaceTopologyRequest) ProtoMessage() {}
 
 func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +905,7 @@ func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplaceTopologyRequest) GetExpectedVersion() uint64 {
@@ -687,7 +944,7 @@ type ReplaceTopologyResponse struct {
 
 func (x *ReplaceTopologyResponse) Reset() {
 	*x = ReplaceTopologyResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +956,7 @@ func (x *ReplaceTopologyResponse) String() string {
 func (*ReplaceTopologyResponse) ProtoMessage() {}
 
 func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +969,7 @@ func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 type ReadSharedRevocationsRequest struct {
@@ -727,7 +984,7 @@ type ReadSharedRevocationsRequest struct {
 
 func (x *ReadSharedRevocationsRequest) Reset() {
 	*x = ReadSharedRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +996,7 @@ func (x *ReadSharedRevocationsRequest) String() string {
 func (*ReadSharedRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +1009,7 @@ func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSharedRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadSharedRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadSharedRevocationsRequest) GetAfterTime() int64 {
@@ -778,7 +1035,7 @@ type GetShardRecoveryRequest struct {
 
 func (x *GetShardRecoveryRequest) Reset() {
 	*x = GetShardRecoveryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1047,7 @@ func (x *GetShardRecoveryRequest) String() string {
 func (*GetShardRecoveryRequest) ProtoMessage() {}
 
 func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1060,7 @@ func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetShardRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetShardRecoveryRequest) GetShard() uint32 {
@@ -826,7 +1083,7 @@ type AcceptShardLossRequest struct {
 
 func (x *AcceptShardLossRequest) Reset() {
 	*x = AcceptShardLossRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1095,7 @@ func (x *AcceptShardLossRequest) String() string {
 func (*AcceptShardLossRequest) ProtoMessage() {}
 
 func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1108,7 @@ func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptShardLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptShardLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptShardLossRequest) GetShard() uint32 {
@@ -897,7 +1154,7 @@ type ListImportsRequest struct {
 
 func (x *ListImportsRequest) Reset() {
 	*x = ListImportsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1166,7 @@ func (x *ListImportsRequest) String() string {
 func (*ListImportsRequest) ProtoMessage() {}
 
 func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1179,7 @@ func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsRequest.ProtoReflect.Descriptor instead.
 func (*ListImportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 type ListImportsResponse struct {
@@ -937,7 +1194,7 @@ type ListImportsResponse struct {
 
 func (x *ListImportsResponse) Reset() {
 	*x = ListImportsResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1206,7 @@ func (x *ListImportsResponse) String() string {
 func (*ListImportsResponse) ProtoMessage() {}
 
 func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1219,7 @@ func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsResponse.ProtoReflect.Descriptor instead.
 func (*ListImportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListImportsResponse) GetShardCount() uint32 {
@@ -997,7 +1254,7 @@ type PendingImport struct {
 
 func (x *PendingImport) Reset() {
 	*x = PendingImport{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1266,7 @@ func (x *PendingImport) String() string {
 func (*PendingImport) ProtoMessage() {}
 
 func (x *PendingImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1279,7 @@ func (x *PendingImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingImport.ProtoReflect.Descriptor instead.
 func (*PendingImport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingImport) GetShard() uint32 {
@@ -1060,7 +1317,7 @@ type ImportShardRequest struct {
 
 func (x *ImportShardRequest) Reset() {
 	*x = ImportShardRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1329,7 @@ func (x *ImportShardRequest) String() string {
 func (*ImportShardRequest) ProtoMessage() {}
 
 func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1342,7 @@ func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardRequest.ProtoReflect.Descriptor instead.
 func (*ImportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportShardRequest) GetOffer() *ImportOffer {
@@ -1128,7 +1385,7 @@ type ImportOffer struct {
 
 func (x *ImportOffer) Reset() {
 	*x = ImportOffer{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1397,7 @@ func (x *ImportOffer) String() string {
 func (*ImportOffer) ProtoMessage() {}
 
 func (x *ImportOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1410,7 @@ func (x *ImportOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOffer.ProtoReflect.Descriptor instead.
 func (*ImportOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportOffer) GetShard() uint32 {
@@ -1215,7 +1472,7 @@ type ImportShardResponse struct {
 
 func (x *ImportShardResponse) Reset() {
 	*x = ImportShardResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1484,7 @@ func (x *ImportShardResponse) String() string {
 func (*ImportShardResponse) ProtoMessage() {}
 
 func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1497,7 @@ func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardResponse.ProtoReflect.Descriptor instead.
 func (*ImportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
@@ -1277,7 +1534,7 @@ type MergeRevocationsRequest struct {
 
 func (x *MergeRevocationsRequest) Reset() {
 	*x = MergeRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1546,7 @@ func (x *MergeRevocationsRequest) String() string {
 func (*MergeRevocationsRequest) ProtoMessage() {}
 
 func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1559,7 @@ func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*MergeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeRevocationsRequest) GetShard() uint32 {
@@ -1387,7 +1644,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xda\x05\n" +
+	"\x14InspectGroupsRequest\"\xc3\a\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
@@ -1398,13 +1655,38 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x0funmerged_shards\x18\b \x03(\v2:.tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntryR\x0eunmergedShards\x12\x1f\n" +
 	"\vformer_host\x18\x14 \x01(\tR\n" +
 	"formerHost\x12'\n" +
-	"\x0funproven_groups\x18\x1e \x03(\rR\x0eunprovenGroups\x1a^\n" +
+	"\x0funproven_groups\x18\x1e \x03(\rR\x0eunprovenGroups\x12)\n" +
+	"\x10reachable_copies\x18\x1f \x03(\tR\x0freachableCopies\x12]\n" +
+	"\rseeded_epochs\x18  \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntryR\fseededEpochs\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +
 	"\x13UnmergedShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"~\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a]\n" +
+	"\x11SeededEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.SeededEpochR\x05value:\x028\x01J\x04\b\a\x10\b\"L\n" +
+	"\vSeededEpoch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0fincluded_copies\x18\x02 \x03(\tR\x0eincludedCopies\"\xb9\x02\n" +
+	"\x15RunSharedMergeRequest\x12J\n" +
+	"\x06epochs\x18\x01 \x03(\v22.tessaly.node.v1.RunSharedMergeRequest.EpochsEntryR\x06epochs\x12<\n" +
+	"\asources\x18\x02 \x03(\v2\".tessaly.node.v1.SharedMergeSourceR\asources\x12)\n" +
+	"\x10undated_prefixes\x18\x03 \x01(\x05R\x0fundatedPrefixes\x120\n" +
+	"\x14allow_missing_copies\x18\x04 \x01(\bR\x12allowMissingCopies\x1a9\n" +
+	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"?\n" +
+	"\x11SharedMergeSource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"}\n" +
+	"\x16RunSharedMergeResponse\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12!\n" +
+	"\fmerged_count\x18\x02 \x01(\x04R\vmergedCount\x12\x1f\n" +
+	"\vtotal_count\x18\x03 \x01(\x04R\n" +
+	"totalCount\"~\n" +
 	"\x11WitnessedPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x129\n" +
@@ -1512,13 +1794,14 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"needsRelay\x12\x1f\n" +
 	"\vrelayed_for\x18\f \x01(\tR\n" +
 	"relayedForJ\x04\b\n" +
-	"\x10\v2\xa3\x06\n" +
+	"\x10\v2\x86\a\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
 	"\x0eCompareHistory\x12&.tessaly.node.v1.CompareHistoryRequest\x1a'.tessaly.node.v1.CompareHistoryResponse\x12a\n" +
 	"\x0eReadEpochStart\x12&.tessaly.node.v1.ReadEpochStartRequest\x1a'.tessaly.node.v1.ReadEpochStartResponse\x12d\n" +
 	"\x0fReplaceTopology\x12'.tessaly.node.v1.ReplaceTopologyRequest\x1a(.tessaly.node.v1.ReplaceTopologyResponse\x12b\n" +
-	"\x15ReadSharedRevocations\x12-.tessaly.node.v1.ReadSharedRevocationsRequest\x1a\x18.tessaly.logentry.v1.Row0\x01\x12^\n" +
+	"\x15ReadSharedRevocations\x12-.tessaly.node.v1.ReadSharedRevocationsRequest\x1a\x18.tessaly.logentry.v1.Row0\x01\x12a\n" +
+	"\x0eRunSharedMerge\x12&.tessaly.node.v1.RunSharedMergeRequest\x1a'.tessaly.node.v1.RunSharedMergeResponse\x12^\n" +
 	"\x10GetShardRecovery\x12(.tessaly.node.v1.GetShardRecoveryRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12\\\n" +
 	"\x0fAcceptShardLoss\x12'.tessaly.node.v1.AcceptShardLossRequest\x1a .tessaly.logentry.v1.RecoveryRow\x12^\n" +
 	"\x10MergeRevocations\x12(.tessaly.node.v1.MergeRevocationsRequest\x1a .tessaly.logentry.v1.RecoveryRow2\xaf\x02\n" +
@@ -1539,94 +1822,106 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
-	(*WitnessedPosition)(nil),            // 2: tessaly.node.v1.WitnessedPosition
-	(*CompareHistoryRequest)(nil),        // 3: tessaly.node.v1.CompareHistoryRequest
-	(*CompareHistoryResponse)(nil),       // 4: tessaly.node.v1.CompareHistoryResponse
-	(*ReadEpochStartRequest)(nil),        // 5: tessaly.node.v1.ReadEpochStartRequest
-	(*ReadEpochStartResponse)(nil),       // 6: tessaly.node.v1.ReadEpochStartResponse
-	(*InspectedReplica)(nil),             // 7: tessaly.node.v1.InspectedReplica
-	(*ReplaceTopologyRequest)(nil),       // 8: tessaly.node.v1.ReplaceTopologyRequest
-	(*ReplaceTopologyResponse)(nil),      // 9: tessaly.node.v1.ReplaceTopologyResponse
-	(*ReadSharedRevocationsRequest)(nil), // 10: tessaly.node.v1.ReadSharedRevocationsRequest
-	(*GetShardRecoveryRequest)(nil),      // 11: tessaly.node.v1.GetShardRecoveryRequest
-	(*AcceptShardLossRequest)(nil),       // 12: tessaly.node.v1.AcceptShardLossRequest
-	(*ListImportsRequest)(nil),           // 13: tessaly.node.v1.ListImportsRequest
-	(*ListImportsResponse)(nil),          // 14: tessaly.node.v1.ListImportsResponse
-	(*PendingImport)(nil),                // 15: tessaly.node.v1.PendingImport
-	(*ImportShardRequest)(nil),           // 16: tessaly.node.v1.ImportShardRequest
-	(*ImportOffer)(nil),                  // 17: tessaly.node.v1.ImportOffer
-	(*ImportShardResponse)(nil),          // 18: tessaly.node.v1.ImportShardResponse
-	(*MergeRevocationsRequest)(nil),      // 19: tessaly.node.v1.MergeRevocationsRequest
-	nil,                                  // 20: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                                  // 21: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	nil,                                  // 22: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	nil,                                  // 23: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	(*Node)(nil),                         // 24: tessaly.node.v1.Node
-	(*logentry.Position)(nil),            // 25: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),               // 26: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                     // 27: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                     // 28: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),                 // 29: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),         // 30: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),          // 31: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),                 // 32: tessaly.node.v1.WitnessLimit
+	(*SeededEpoch)(nil),                  // 2: tessaly.node.v1.SeededEpoch
+	(*RunSharedMergeRequest)(nil),        // 3: tessaly.node.v1.RunSharedMergeRequest
+	(*SharedMergeSource)(nil),            // 4: tessaly.node.v1.SharedMergeSource
+	(*RunSharedMergeResponse)(nil),       // 5: tessaly.node.v1.RunSharedMergeResponse
+	(*WitnessedPosition)(nil),            // 6: tessaly.node.v1.WitnessedPosition
+	(*CompareHistoryRequest)(nil),        // 7: tessaly.node.v1.CompareHistoryRequest
+	(*CompareHistoryResponse)(nil),       // 8: tessaly.node.v1.CompareHistoryResponse
+	(*ReadEpochStartRequest)(nil),        // 9: tessaly.node.v1.ReadEpochStartRequest
+	(*ReadEpochStartResponse)(nil),       // 10: tessaly.node.v1.ReadEpochStartResponse
+	(*InspectedReplica)(nil),             // 11: tessaly.node.v1.InspectedReplica
+	(*ReplaceTopologyRequest)(nil),       // 12: tessaly.node.v1.ReplaceTopologyRequest
+	(*ReplaceTopologyResponse)(nil),      // 13: tessaly.node.v1.ReplaceTopologyResponse
+	(*ReadSharedRevocationsRequest)(nil), // 14: tessaly.node.v1.ReadSharedRevocationsRequest
+	(*GetShardRecoveryRequest)(nil),      // 15: tessaly.node.v1.GetShardRecoveryRequest
+	(*AcceptShardLossRequest)(nil),       // 16: tessaly.node.v1.AcceptShardLossRequest
+	(*ListImportsRequest)(nil),           // 17: tessaly.node.v1.ListImportsRequest
+	(*ListImportsResponse)(nil),          // 18: tessaly.node.v1.ListImportsResponse
+	(*PendingImport)(nil),                // 19: tessaly.node.v1.PendingImport
+	(*ImportShardRequest)(nil),           // 20: tessaly.node.v1.ImportShardRequest
+	(*ImportOffer)(nil),                  // 21: tessaly.node.v1.ImportOffer
+	(*ImportShardResponse)(nil),          // 22: tessaly.node.v1.ImportShardResponse
+	(*MergeRevocationsRequest)(nil),      // 23: tessaly.node.v1.MergeRevocationsRequest
+	nil,                                  // 24: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                                  // 25: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	nil,                                  // 26: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	nil,                                  // 27: tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	nil,                                  // 28: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	nil,                                  // 29: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	(*Node)(nil),                         // 30: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 31: tessaly.logentry.v1.Position
+	(*logentry.Entry)(nil),               // 32: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 33: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 34: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 35: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 36: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 37: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 38: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	24, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	20, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	2,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	2,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	21, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	25, // 5: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
-	2,  // 6: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
-	2,  // 7: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	25, // 8: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	26, // 9: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	27, // 10: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	22, // 11: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	28, // 12: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	15, // 13: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	23, // 14: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	17, // 15: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	29, // 16: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	25, // 17: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	25, // 18: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	30, // 19: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	29, // 20: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	31, // 21: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	7,  // 22: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	32, // 23: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 24: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	3,  // 25: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	5,  // 26: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	8,  // 27: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	10, // 28: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	11, // 29: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	12, // 30: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	19, // 31: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	13, // 32: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	16, // 33: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	19, // 34: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 35: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	4,  // 36: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	6,  // 37: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	9,  // 38: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	29, // 39: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	30, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	30, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	30, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	14, // 43: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	18, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	30, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	35, // [35:46] is the sub-list for method output_type
-	24, // [24:35] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	30, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	24, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	6,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	6,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	25, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	26, // 5: tessaly.node.v1.InspectGroupsResponse.seeded_epochs:type_name -> tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	27, // 6: tessaly.node.v1.RunSharedMergeRequest.epochs:type_name -> tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	4,  // 7: tessaly.node.v1.RunSharedMergeRequest.sources:type_name -> tessaly.node.v1.SharedMergeSource
+	31, // 8: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	6,  // 9: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
+	6,  // 10: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	31, // 11: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	32, // 12: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	33, // 13: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	28, // 14: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	34, // 15: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	19, // 16: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	29, // 17: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	21, // 18: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	35, // 19: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	31, // 20: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	31, // 21: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	36, // 22: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	35, // 23: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	37, // 24: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	11, // 25: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	2,  // 26: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
+	38, // 27: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 28: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	7,  // 29: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	9,  // 30: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	12, // 31: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	14, // 32: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	3,  // 33: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
+	15, // 34: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	16, // 35: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	23, // 36: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	17, // 37: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	20, // 38: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	23, // 39: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 40: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	8,  // 41: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	10, // 42: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	13, // 43: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	35, // 44: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	5,  // 45: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
+	36, // 46: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	36, // 47: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	36, // 48: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	18, // 49: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	22, // 50: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	36, // 51: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1636,14 +1931,14 @@ func file_internal_nodepb_recovery_proto_init() {
 	}
 	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_recovery_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_nodepb_recovery_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,6 +25,7 @@ const (
 	RecoveryPeerService_ReadEpochStart_FullMethodName        = "/tessaly.node.v1.RecoveryPeerService/ReadEpochStart"
 	RecoveryPeerService_ReplaceTopology_FullMethodName       = "/tessaly.node.v1.RecoveryPeerService/ReplaceTopology"
 	RecoveryPeerService_ReadSharedRevocations_FullMethodName = "/tessaly.node.v1.RecoveryPeerService/ReadSharedRevocations"
+	RecoveryPeerService_RunSharedMerge_FullMethodName        = "/tessaly.node.v1.RecoveryPeerService/RunSharedMerge"
 	RecoveryPeerService_GetShardRecovery_FullMethodName      = "/tessaly.node.v1.RecoveryPeerService/GetShardRecovery"
 	RecoveryPeerService_AcceptShardLoss_FullMethodName       = "/tessaly.node.v1.RecoveryPeerService/AcceptShardLoss"
 	RecoveryPeerService_MergeRevocations_FullMethodName      = "/tessaly.node.v1.RecoveryPeerService/MergeRevocations"
@@ -49,6 +50,9 @@ type RecoveryPeerServiceClient interface {
 	// ReadSharedRevocations returns the revocations of prefixes and wildcard IDs that the called store's replicas have
 	// applied. A row has no sequence, which MergeRevocations derives from its commit time.
 	ReadSharedRevocations(ctx context.Context, in *ReadSharedRevocationsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[logentry.Row], error)
+	// RunSharedMerge starts or joins the called node's background merge of those revocations into recovered shards, and
+	// waits briefly for its end. A failed merge is reported once, and the next call starts another.
+	RunSharedMerge(ctx context.Context, in *RunSharedMergeRequest, opts ...grpc.CallOption) (*RunSharedMergeResponse, error)
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(ctx context.Context, in *GetShardRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error)
 	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
@@ -125,6 +129,16 @@ func (c *recoveryPeerServiceClient) ReadSharedRevocations(ctx context.Context, i
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RecoveryPeerService_ReadSharedRevocationsClient = grpc.ServerStreamingClient[logentry.Row]
 
+func (c *recoveryPeerServiceClient) RunSharedMerge(ctx context.Context, in *RunSharedMergeRequest, opts ...grpc.CallOption) (*RunSharedMergeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RunSharedMergeResponse)
+	err := c.cc.Invoke(ctx, RecoveryPeerService_RunSharedMerge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recoveryPeerServiceClient) GetShardRecovery(ctx context.Context, in *GetShardRecoveryRequest, opts ...grpc.CallOption) (*logentry.RecoveryRow, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(logentry.RecoveryRow)
@@ -174,6 +188,9 @@ type RecoveryPeerServiceServer interface {
 	// ReadSharedRevocations returns the revocations of prefixes and wildcard IDs that the called store's replicas have
 	// applied. A row has no sequence, which MergeRevocations derives from its commit time.
 	ReadSharedRevocations(*ReadSharedRevocationsRequest, grpc.ServerStreamingServer[logentry.Row]) error
+	// RunSharedMerge starts or joins the called node's background merge of those revocations into recovered shards, and
+	// waits briefly for its end. A failed merge is reported once, and the next call starts another.
+	RunSharedMerge(context.Context, *RunSharedMergeRequest) (*RunSharedMergeResponse, error)
 	// The remaining calls go to the shard's leader, and return after the release of an entry.
 	GetShardRecovery(context.Context, *GetShardRecoveryRequest) (*logentry.RecoveryRow, error)
 	// AcceptShardLoss changes nothing if the shard is in another epoch or its loss is already accepted. It fails
@@ -205,6 +222,9 @@ func (UnimplementedRecoveryPeerServiceServer) ReplaceTopology(context.Context, *
 }
 func (UnimplementedRecoveryPeerServiceServer) ReadSharedRevocations(*ReadSharedRevocationsRequest, grpc.ServerStreamingServer[logentry.Row]) error {
 	return status.Error(codes.Unimplemented, "method ReadSharedRevocations not implemented")
+}
+func (UnimplementedRecoveryPeerServiceServer) RunSharedMerge(context.Context, *RunSharedMergeRequest) (*RunSharedMergeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RunSharedMerge not implemented")
 }
 func (UnimplementedRecoveryPeerServiceServer) GetShardRecovery(context.Context, *GetShardRecoveryRequest) (*logentry.RecoveryRow, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardRecovery not implemented")
@@ -319,6 +339,24 @@ func _RecoveryPeerService_ReadSharedRevocations_Handler(srv interface{}, stream 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type RecoveryPeerService_ReadSharedRevocationsServer = grpc.ServerStreamingServer[logentry.Row]
 
+func _RecoveryPeerService_RunSharedMerge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RunSharedMergeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryPeerServiceServer).RunSharedMerge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryPeerService_RunSharedMerge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryPeerServiceServer).RunSharedMerge(ctx, req.(*RunSharedMergeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RecoveryPeerService_GetShardRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetShardRecoveryRequest)
 	if err := dec(in); err != nil {
@@ -395,6 +433,10 @@ var RecoveryPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReplaceTopology",
 			Handler:    _RecoveryPeerService_ReplaceTopology_Handler,
+		},
+		{
+			MethodName: "RunSharedMerge",
+			Handler:    _RecoveryPeerService_RunSharedMerge_Handler,
 		},
 		{
 			MethodName: "GetShardRecovery",

@@ -429,8 +429,10 @@ func (*GetRecoveryRequest) Descriptor() ([]byte, []int) {
 }
 
 type RecoveryStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardRecovery       `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardRecovery       `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Set, instead of shards, if an AcceptLoss with reports_progress has not accepted the loss yet.
+	MergeProgress *MergeProgress `protobuf:"bytes,2,opt,name=merge_progress,json=mergeProgress,proto3" json:"merge_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,67 @@ func (x *RecoveryStatus) GetShards() []*ShardRecovery {
 	return nil
 }
 
+func (x *RecoveryStatus) GetMergeProgress() *MergeProgress {
+	if x != nil {
+		return x.MergeProgress
+	}
+	return nil
+}
+
+// MergeProgress counts the revocations by prefix or SHA-256 that an acceptance sends, once for each shard.
+type MergeProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MergedCount uint64                 `protobuf:"varint,1,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	// Zero while the revocations are read.
+	TotalCount    uint64 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeProgress) Reset() {
+	*x = MergeProgress{}
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeProgress) ProtoMessage() {}
+
+func (x *MergeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
+func (*MergeProgress) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MergeProgress) GetMergedCount() uint64 {
+	if x != nil {
+		return x.MergedCount
+	}
+	return 0
+}
+
+func (x *MergeProgress) GetTotalCount() uint64 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
 type ShardRecovery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -499,7 +562,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +574,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +587,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardRecovery) GetShard() uint32 {
@@ -628,13 +691,15 @@ type AcceptLossRequest struct {
 	AllowMissingCopies bool `protobuf:"varint,3,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
 	// Needed only after a refusal that asks for it.
 	UndatedPrefixes UndatedPrefixAction `protobuf:"varint,4,opt,name=undated_prefixes,json=undatedPrefixes,proto3,enum=tessaly.v1.UndatedPrefixAction" json:"undated_prefixes,omitempty"`
+	// Returns merge_progress instead of waiting for a long merge. The caller repeats the request until that is absent.
+	ReportsProgress bool `protobuf:"varint,5,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +711,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +724,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptLossRequest) GetEpochs() map[uint32]uint64 {
@@ -688,6 +753,13 @@ func (x *AcceptLossRequest) GetUndatedPrefixes() UndatedPrefixAction {
 		return x.UndatedPrefixes
 	}
 	return UndatedPrefixAction_UNDATED_PREFIX_ACTION_UNSPECIFIED
+}
+
+func (x *AcceptLossRequest) GetReportsProgress() bool {
+	if x != nil {
+		return x.ReportsProgress
+	}
+	return false
 }
 
 var File_api_tessaly_v1_recovery_proto protoreflect.FileDescriptor
@@ -723,9 +795,14 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	"\tLostShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\"\x14\n" +
-	"\x12GetRecoveryRequest\"C\n" +
+	"\x12GetRecoveryRequest\"\x85\x01\n" +
 	"\x0eRecoveryStatus\x121\n" +
-	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\"\x93\x04\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.tessaly.v1.ShardRecoveryR\x06shards\x12@\n" +
+	"\x0emerge_progress\x18\x02 \x01(\v2\x19.tessaly.v1.MergeProgressR\rmergeProgress\"S\n" +
+	"\rMergeProgress\x12!\n" +
+	"\fmerged_count\x18\x01 \x01(\x04R\vmergedCount\x12\x1f\n" +
+	"\vtotal_count\x18\x02 \x01(\x04R\n" +
+	"totalCount\"\x93\x04\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -742,12 +819,13 @@ const file_api_tessaly_v1_recovery_proto_rawDesc = "" +
 	" \x01(\bR\x17mayLackVaultRevocations\x12&\n" +
 	"\x0fvault_took_part\x18\v \x01(\bR\rvaultTookPart\x12%\n" +
 	"\x0epending_copies\x18\f \x03(\tR\rpendingCopies\x12%\n" +
-	"\x0eawaited_stores\x18\r \x03(\tR\rawaitedStores\"\xb4\x02\n" +
+	"\x0eawaited_stores\x18\r \x03(\tR\rawaitedStores\"\xdf\x02\n" +
 	"\x11AcceptLossRequest\x12A\n" +
 	"\x06epochs\x18\x01 \x03(\v2).tessaly.v1.AcceptLossRequest.EpochsEntryR\x06epochs\x12#\n" +
 	"\rwithout_vault\x18\x02 \x01(\bR\fwithoutVault\x120\n" +
 	"\x14allow_missing_copies\x18\x03 \x01(\bR\x12allowMissingCopies\x12J\n" +
-	"\x10undated_prefixes\x18\x04 \x01(\x0e2\x1f.tessaly.v1.UndatedPrefixActionR\x0fundatedPrefixes\x1a9\n" +
+	"\x10undated_prefixes\x18\x04 \x01(\x0e2\x1f.tessaly.v1.UndatedPrefixActionR\x0fundatedPrefixes\x12)\n" +
+	"\x10reports_progress\x18\x05 \x01(\bR\x0freportsProgress\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*\xab\x01\n" +
@@ -780,7 +858,7 @@ func file_api_tessaly_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tessaly_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_tessaly_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_tessaly_v1_recovery_proto_goTypes = []any{
 	(RecoveryState)(0),            // 0: tessaly.v1.RecoveryState
 	(UndatedPrefixAction)(0),      // 1: tessaly.v1.UndatedPrefixAction
@@ -789,32 +867,34 @@ var file_api_tessaly_v1_recovery_proto_goTypes = []any{
 	(*LostShard)(nil),             // 4: tessaly.v1.LostShard
 	(*GetRecoveryRequest)(nil),    // 5: tessaly.v1.GetRecoveryRequest
 	(*RecoveryStatus)(nil),        // 6: tessaly.v1.RecoveryStatus
-	(*ShardRecovery)(nil),         // 7: tessaly.v1.ShardRecovery
-	(*AcceptLossRequest)(nil),     // 8: tessaly.v1.AcceptLossRequest
-	nil,                           // 9: tessaly.v1.StartRecoveryRequest.NewNodesEntry
-	nil,                           // 10: tessaly.v1.AcceptLossRequest.EpochsEntry
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*MergeProgress)(nil),         // 7: tessaly.v1.MergeProgress
+	(*ShardRecovery)(nil),         // 8: tessaly.v1.ShardRecovery
+	(*AcceptLossRequest)(nil),     // 9: tessaly.v1.AcceptLossRequest
+	nil,                           // 10: tessaly.v1.StartRecoveryRequest.NewNodesEntry
+	nil,                           // 11: tessaly.v1.AcceptLossRequest.EpochsEntry
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_api_tessaly_v1_recovery_proto_depIdxs = []int32{
-	9,  // 0: tessaly.v1.StartRecoveryRequest.new_nodes:type_name -> tessaly.v1.StartRecoveryRequest.NewNodesEntry
+	10, // 0: tessaly.v1.StartRecoveryRequest.new_nodes:type_name -> tessaly.v1.StartRecoveryRequest.NewNodesEntry
 	4,  // 1: tessaly.v1.RecoveryPlan.shards:type_name -> tessaly.v1.LostShard
-	7,  // 2: tessaly.v1.RecoveryStatus.shards:type_name -> tessaly.v1.ShardRecovery
-	0,  // 3: tessaly.v1.ShardRecovery.state:type_name -> tessaly.v1.RecoveryState
-	11, // 4: tessaly.v1.ShardRecovery.missing_since:type_name -> google.protobuf.Timestamp
-	11, // 5: tessaly.v1.ShardRecovery.missing_until:type_name -> google.protobuf.Timestamp
-	10, // 6: tessaly.v1.AcceptLossRequest.epochs:type_name -> tessaly.v1.AcceptLossRequest.EpochsEntry
-	1,  // 7: tessaly.v1.AcceptLossRequest.undated_prefixes:type_name -> tessaly.v1.UndatedPrefixAction
-	2,  // 8: tessaly.v1.RecoveryService.StartRecovery:input_type -> tessaly.v1.StartRecoveryRequest
-	5,  // 9: tessaly.v1.RecoveryService.GetRecovery:input_type -> tessaly.v1.GetRecoveryRequest
-	8,  // 10: tessaly.v1.RecoveryService.AcceptLoss:input_type -> tessaly.v1.AcceptLossRequest
-	3,  // 11: tessaly.v1.RecoveryService.StartRecovery:output_type -> tessaly.v1.RecoveryPlan
-	6,  // 12: tessaly.v1.RecoveryService.GetRecovery:output_type -> tessaly.v1.RecoveryStatus
-	6,  // 13: tessaly.v1.RecoveryService.AcceptLoss:output_type -> tessaly.v1.RecoveryStatus
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 2: tessaly.v1.RecoveryStatus.shards:type_name -> tessaly.v1.ShardRecovery
+	7,  // 3: tessaly.v1.RecoveryStatus.merge_progress:type_name -> tessaly.v1.MergeProgress
+	0,  // 4: tessaly.v1.ShardRecovery.state:type_name -> tessaly.v1.RecoveryState
+	12, // 5: tessaly.v1.ShardRecovery.missing_since:type_name -> google.protobuf.Timestamp
+	12, // 6: tessaly.v1.ShardRecovery.missing_until:type_name -> google.protobuf.Timestamp
+	11, // 7: tessaly.v1.AcceptLossRequest.epochs:type_name -> tessaly.v1.AcceptLossRequest.EpochsEntry
+	1,  // 8: tessaly.v1.AcceptLossRequest.undated_prefixes:type_name -> tessaly.v1.UndatedPrefixAction
+	2,  // 9: tessaly.v1.RecoveryService.StartRecovery:input_type -> tessaly.v1.StartRecoveryRequest
+	5,  // 10: tessaly.v1.RecoveryService.GetRecovery:input_type -> tessaly.v1.GetRecoveryRequest
+	9,  // 11: tessaly.v1.RecoveryService.AcceptLoss:input_type -> tessaly.v1.AcceptLossRequest
+	3,  // 12: tessaly.v1.RecoveryService.StartRecovery:output_type -> tessaly.v1.RecoveryPlan
+	6,  // 13: tessaly.v1.RecoveryService.GetRecovery:output_type -> tessaly.v1.RecoveryStatus
+	6,  // 14: tessaly.v1.RecoveryService.AcceptLoss:output_type -> tessaly.v1.RecoveryStatus
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_v1_recovery_proto_init() }
@@ -830,7 +910,7 @@ func file_api_tessaly_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_recovery_proto_rawDesc), len(file_api_tessaly_v1_recovery_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,7 @@ type RecoveryServiceClient interface {
 	GetRecovery(ctx context.Context, in *GetRecoveryRequest, opts ...grpc.CallOption) (*RecoveryStatus, error)
 	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again. It fails with
 	// UNAVAILABLE until every reachable store and vault copy has sent the revocations that it has of earlier epochs.
+	// It merges the other shards' revocations first. That merge outlasts the call, and a repeated call joins it.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*RecoveryStatus, error)
 }
 
@@ -93,6 +94,7 @@ type RecoveryServiceServer interface {
 	GetRecovery(context.Context, *GetRecoveryRequest) (*RecoveryStatus, error)
 	// AcceptLoss ends the quarantine of shards. A token whose revocation was lost becomes valid again. It fails with
 	// UNAVAILABLE until every reachable store and vault copy has sent the revocations that it has of earlier epochs.
+	// It merges the other shards' revocations first. That merge outlasts the call, and a repeated call joins it.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*RecoveryStatus, error)
 	mustEmbedUnimplementedRecoveryServiceServer()
 }
