@@ -234,7 +234,7 @@ func (n *node) createPlacement() {
 		options.Host, options.CanLead, options.DescribeShards = n.host, n.canLead, n.describeShards
 		options.DescribeBacklogs, options.DescribeSpace = n.store.DescribeBacklogs, n.store.DescribeSpace
 		options.DescribeComparedShards = n.store.DescribeComparedShards
-		options.ReportBacklog = n.store.ReportBacklog
+		options.ReportBacklog, options.ReportDisk = n.store.ReportBacklog, n.store.ReportDisk
 		options.IsLowOnSpace, options.IsOutOfSpace = n.isLowOnSpace, n.isOutOfSpace
 	}
 	n.placement = placement.NewManager(options)

@@ -60,7 +60,7 @@ func (n *node) isLowOnSpace() bool {
 }
 
 func (n *node) isOutOfSpace() bool {
-	return n.store.GetFreeBytes() < int64(n.config.Store.MinimumFreeSpace)/2
+	return n.store.GetUnreservedBytes() < int64(n.config.Store.MinimumFreeSpace)/2
 }
 
 func (n *node) buildStoreOptions() store.Options {

@@ -210,6 +210,61 @@ func (x *SequenceRun) GetEndSequence() uint64 {
 	return 0
 }
 
+// DiskReport is a store's latest measurement of its disk.
+type DiskReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The free space and the saved entries, less what the committed entries will take once they are flushed.
+	AvailableBytes int64 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// store.minimum_free_space.
+	ReserveBytes  int64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_internal_nodepb_backlog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_backlog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_backlog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DiskReport) GetAvailableBytes() int64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
 var File_internal_nodepb_backlog_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_backlog_proto_rawDesc = "" +
@@ -232,7 +287,11 @@ const file_internal_nodepb_backlog_proto_rawDesc = "" +
 	"\alog_run\x18\x02 \x01(\v2\x1c.tessaly.node.v1.SequenceRunR\x06logRun\"W\n" +
 	"\vSequenceRun\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x02 \x01(\x04R\vendSequenceB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\"Z\n" +
+	"\n" +
+	"DiskReport\x12'\n" +
+	"\x0favailable_bytes\x18\x01 \x01(\x03R\x0eavailableBytes\x12#\n" +
+	"\rreserve_bytes\x18\x02 \x01(\x03R\freserveBytesB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_backlog_proto_rawDescOnce sync.Once
@@ -246,15 +305,16 @@ func file_internal_nodepb_backlog_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_backlog_proto_rawDescData
 }
 
-var file_internal_nodepb_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_nodepb_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_nodepb_backlog_proto_goTypes = []any{
 	(*BacklogReport)(nil), // 0: tessaly.node.v1.BacklogReport
 	(*ShardBacklog)(nil),  // 1: tessaly.node.v1.ShardBacklog
 	(*SequenceRun)(nil),   // 2: tessaly.node.v1.SequenceRun
-	nil,                   // 3: tessaly.node.v1.BacklogReport.ShardsEntry
+	(*DiskReport)(nil),    // 3: tessaly.node.v1.DiskReport
+	nil,                   // 4: tessaly.node.v1.BacklogReport.ShardsEntry
 }
 var file_internal_nodepb_backlog_proto_depIdxs = []int32{
-	3, // 0: tessaly.node.v1.BacklogReport.shards:type_name -> tessaly.node.v1.BacklogReport.ShardsEntry
+	4, // 0: tessaly.node.v1.BacklogReport.shards:type_name -> tessaly.node.v1.BacklogReport.ShardsEntry
 	2, // 1: tessaly.node.v1.ShardBacklog.saved_runs:type_name -> tessaly.node.v1.SequenceRun
 	2, // 2: tessaly.node.v1.ShardBacklog.log_run:type_name -> tessaly.node.v1.SequenceRun
 	1, // 3: tessaly.node.v1.BacklogReport.ShardsEntry.value:type_name -> tessaly.node.v1.ShardBacklog
@@ -276,7 +336,7 @@ func file_internal_nodepb_backlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_backlog_proto_rawDesc), len(file_internal_nodepb_backlog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

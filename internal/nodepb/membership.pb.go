@@ -199,6 +199,8 @@ type ProbeResponse struct {
 	Space             *StoreSpace `protobuf:"bytes,40,opt,name=space,proto3" json:"space,omitempty"`
 	// Absent unless the backlog of some store has outgrown its Raft log.
 	BacklogReport *BacklogReport `protobuf:"bytes,71,opt,name=backlog_report,json=backlogReport,proto3" json:"backlog_report,omitempty"`
+	// Absent from a gateway, and from a store that cannot measure its disk.
+	Disk *DiskReport `protobuf:"bytes,72,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The provisional ones are those that the vault has reported to this store.
 	Contradictions []*Contradiction `protobuf:"bytes,37,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// The last time on which the clocks of three zones agreed, advanced by the node's monotonic clock. It is negative if there
@@ -362,6 +364,13 @@ func (x *ProbeResponse) GetSpace() *StoreSpace {
 func (x *ProbeResponse) GetBacklogReport() *BacklogReport {
 	if x != nil {
 		return x.BacklogReport
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetDisk() *DiskReport {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -863,7 +872,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\x0edeny_list_hash\x18F \x01(\x06R\fdenyListHash\"8\n" +
 	"\bDenyList\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\tR\aentries\"\xdf\b\n" +
+	"\aentries\x18\x02 \x03(\tR\aentries\"\x90\t\n" +
 	"\rProbeResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x125\n" +
@@ -887,7 +896,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12-\n" +
 	"\x12describes_backlogs\x18\x14 \x01(\bR\x11describesBacklogs\x121\n" +
 	"\x05space\x18( \x01(\v2\x1b.tessaly.node.v1.StoreSpaceR\x05space\x12E\n" +
-	"\x0ebacklog_report\x18G \x01(\v2\x1e.tessaly.node.v1.BacklogReportR\rbacklogReport\x12F\n" +
+	"\x0ebacklog_report\x18G \x01(\v2\x1e.tessaly.node.v1.BacklogReportR\rbacklogReport\x12/\n" +
+	"\x04disk\x18H \x01(\v2\x1b.tessaly.node.v1.DiskReportR\x04disk\x12F\n" +
 	"\x0econtradictions\x18% \x03(\v2\x1e.tessaly.node.v1.ContradictionR\x0econtradictions\x12\x1f\n" +
 	"\vagreed_time\x18\x1e \x01(\x10R\n" +
 	"agreedTime\x12H\n" +
@@ -975,13 +985,14 @@ var file_internal_nodepb_membership_proto_goTypes = []any{
 	(*Node)(nil),                       // 13: tessaly.node.v1.Node
 	(*Topology)(nil),                   // 14: tessaly.node.v1.Topology
 	(*BacklogReport)(nil),              // 15: tessaly.node.v1.BacklogReport
-	(*v1.DrainNodeRequest)(nil),        // 16: tessaly.v1.DrainNodeRequest
-	(*v1.RemoveNodeRequest)(nil),       // 17: tessaly.v1.RemoveNodeRequest
-	(*v1.SetVotersPerZoneRequest)(nil), // 18: tessaly.v1.SetVotersPerZoneRequest
-	(*ChangeRequest)(nil),              // 19: tessaly.node.v1.ChangeRequest
-	(*logentry.Position)(nil),          // 20: tessaly.logentry.v1.Position
-	(*v1.GetNodeStatusRequest)(nil),    // 21: tessaly.v1.GetNodeStatusRequest
-	(*v1.NodeStatus)(nil),              // 22: tessaly.v1.NodeStatus
+	(*DiskReport)(nil),                 // 16: tessaly.node.v1.DiskReport
+	(*v1.DrainNodeRequest)(nil),        // 17: tessaly.v1.DrainNodeRequest
+	(*v1.RemoveNodeRequest)(nil),       // 18: tessaly.v1.RemoveNodeRequest
+	(*v1.SetVotersPerZoneRequest)(nil), // 19: tessaly.v1.SetVotersPerZoneRequest
+	(*ChangeRequest)(nil),              // 20: tessaly.node.v1.ChangeRequest
+	(*logentry.Position)(nil),          // 21: tessaly.logentry.v1.Position
+	(*v1.GetNodeStatusRequest)(nil),    // 22: tessaly.v1.GetNodeStatusRequest
+	(*v1.NodeStatus)(nil),              // 23: tessaly.v1.NodeStatus
 }
 var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	12, // 0: tessaly.node.v1.ProbeRequest.contradictions:type_name -> tessaly.node.v1.Contradiction
@@ -992,32 +1003,33 @@ var file_internal_nodepb_membership_proto_depIdxs = []int32{
 	9,  // 5: tessaly.node.v1.ProbeResponse.backlogs:type_name -> tessaly.node.v1.ProbeResponse.BacklogsEntry
 	4,  // 6: tessaly.node.v1.ProbeResponse.space:type_name -> tessaly.node.v1.StoreSpace
 	15, // 7: tessaly.node.v1.ProbeResponse.backlog_report:type_name -> tessaly.node.v1.BacklogReport
-	12, // 8: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
-	3,  // 9: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
-	10, // 10: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
-	11, // 11: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
-	13, // 12: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
-	13, // 13: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
-	16, // 14: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
-	17, // 15: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
-	18, // 16: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
-	19, // 17: tessaly.node.v1.TopologyChange.request:type_name -> tessaly.node.v1.ChangeRequest
-	14, // 18: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
-	5,  // 19: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
-	20, // 20: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
-	0,  // 21: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
-	14, // 22: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
-	7,  // 23: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
-	21, // 24: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
-	2,  // 25: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
-	14, // 26: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
-	14, // 27: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
-	22, // 28: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 8: tessaly.node.v1.ProbeResponse.disk:type_name -> tessaly.node.v1.DiskReport
+	12, // 9: tessaly.node.v1.ProbeResponse.contradictions:type_name -> tessaly.node.v1.Contradiction
+	3,  // 10: tessaly.node.v1.ProbeResponse.compared_shards:type_name -> tessaly.node.v1.ComparedShards
+	10, // 11: tessaly.node.v1.ComparedShards.positions:type_name -> tessaly.node.v1.ComparedShards.PositionsEntry
+	11, // 12: tessaly.node.v1.StoreSpace.replica_bytes:type_name -> tessaly.node.v1.StoreSpace.ReplicaBytesEntry
+	13, // 13: tessaly.node.v1.TopologyChange.add_node:type_name -> tessaly.node.v1.Node
+	13, // 14: tessaly.node.v1.TopologyChange.update_node:type_name -> tessaly.node.v1.Node
+	17, // 15: tessaly.node.v1.TopologyChange.drain_node:type_name -> tessaly.v1.DrainNodeRequest
+	18, // 16: tessaly.node.v1.TopologyChange.remove_node:type_name -> tessaly.v1.RemoveNodeRequest
+	19, // 17: tessaly.node.v1.TopologyChange.set_voters_per_zone:type_name -> tessaly.v1.SetVotersPerZoneRequest
+	20, // 18: tessaly.node.v1.TopologyChange.request:type_name -> tessaly.node.v1.ChangeRequest
+	14, // 19: tessaly.node.v1.MetadataEntry.topology:type_name -> tessaly.node.v1.Topology
+	5,  // 20: tessaly.node.v1.ProbeResponse.BacklogsEntry.value:type_name -> tessaly.node.v1.ArchiveBacklog
+	21, // 21: tessaly.node.v1.ComparedShards.PositionsEntry.value:type_name -> tessaly.logentry.v1.Position
+	0,  // 22: tessaly.node.v1.MembershipService.Probe:input_type -> tessaly.node.v1.ProbeRequest
+	14, // 23: tessaly.node.v1.MembershipService.ProposeBootstrap:input_type -> tessaly.node.v1.Topology
+	7,  // 24: tessaly.node.v1.MembershipService.ChangeTopology:input_type -> tessaly.node.v1.TopologyChange
+	22, // 25: tessaly.node.v1.NodeStatusService.GetNodeStatus:input_type -> tessaly.v1.GetNodeStatusRequest
+	2,  // 26: tessaly.node.v1.MembershipService.Probe:output_type -> tessaly.node.v1.ProbeResponse
+	14, // 27: tessaly.node.v1.MembershipService.ProposeBootstrap:output_type -> tessaly.node.v1.Topology
+	14, // 28: tessaly.node.v1.MembershipService.ChangeTopology:output_type -> tessaly.node.v1.Topology
+	23, // 29: tessaly.node.v1.NodeStatusService.GetNodeStatus:output_type -> tessaly.v1.NodeStatus
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_membership_proto_init() }

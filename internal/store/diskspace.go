@@ -27,9 +27,10 @@ const (
 )
 
 // IsLowOnSpace reports whether the store's disk is using its reserve. It performs no I/O.
-func (s *Store) IsLowOnSpace() bool { return s.GetFreeBytes() < s.options.ReserveBytes }
+func (s *Store) IsLowOnSpace() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes }
 
-func (s *Store) checkDiskSpace(shard uint32, use DiskUse) error {
+// checkDiskSpace judges a submission of byteCount.
+func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error {
 	if use == DiskUseWholeReserve {
 		return nil
 	}
@@ -41,7 +42,7 @@ func (s *Store) checkDiskSpace(shard uint32, use DiskUse) error {
 		// The gateway repeats the call, and the first probes of a store that has started take under a second.
 		return status.Errorf(codes.Unavailable, "shard=%d has no quorum that is known to be above store.minimum_free_space", shard)
 	}
-	return nil
+	return s.checkDiskCredit(shard, use, byteCount)
 }
 
 // classifyWriteDiskUse treats a rotation as an ordinary write, because it copies a document. The deletes of other

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store/statedb"
 )
 
 // fixedDisk reports a constant usage.
@@ -35,7 +36,7 @@ func TestBacklogBudgetFollowsTheFreeSpace(t *testing.T) {
 		{disk: fixedDisk{totalBytes: 1000 << 30, freeBytes: 1 << 30}, usedBytes: 5 << 30, expected: 4 << 30},
 		{disk: fixedDisk{totalBytes: 2560 << 20, freeBytes: 2 << 30}, expected: 512 << 20},
 	} {
-		store := &Store{options: Options{FS: test.disk, ReserveBytes: 1 << 30, MemTableBytes: DefaultMemTableBytes, BacklogBudgetBytes: test.configuredBytes}}
+		store := &Store{db: new(statedb.DB), options: Options{FS: test.disk, ReserveBytes: 1 << 30, MemTableBytes: DefaultMemTableBytes, BacklogBudgetBytes: test.configuredBytes}}
 		disk, err := store.measureDisk()
 		require.NoError(t, err)
 		require.Equal(t, test.expected, store.computeBacklogBudget(test.usedBytes, disk), "%+v", test)

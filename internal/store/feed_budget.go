@@ -36,6 +36,8 @@ type diskRoom struct {
 
 // measureDisk also records the free space. Unknown free space is unlimited.
 func (s *Store) measureDisk() (diskRoom, error) {
+	// In this order, a flush that ends meanwhile counts twice instead of not at all.
+	unflushedBytes := s.unappliedBytes.Load() + s.db.CountUnflushedBytes()
 	usage, err := s.options.FS.GetDiskUsage(s.options.DataDirectory)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		return diskRoom{spareBytes: unlimitedBytes}, nil
@@ -43,9 +45,10 @@ func (s *Store) measureDisk() (diskRoom, error) {
 		return diskRoom{spareBytes: unlimitedBytes}, fmt.Errorf("read disk usage: directory=%s: %w", s.options.DataDirectory, err)
 	}
 	s.freeBytes.Store(int64(usage.AvailBytes))
+	s.unreservedBytes.Store(int64(usage.AvailBytes) - unflushedBytes)
 	burstBytes := marginFileCount * (s.options.MemTableBytes + cmp.Or(s.options.Raft.SegmentSize, raftlog.DefaultSegmentSize))
 	marginBytes := min(max(burstBytes+s.options.ReserveBytes/2, minMarginBytes), int64(usage.TotalBytes/maxMarginDivisor))
-	return diskRoom{spareBytes: int64(usage.AvailBytes) - s.options.ReserveBytes - marginBytes, marginBytes: marginBytes}, nil
+	return diskRoom{spareBytes: int64(usage.AvailBytes) - unflushedBytes - s.options.ReserveBytes - marginBytes, marginBytes: marginBytes}, nil
 }
 
 // countSpareBytes returns the free disk space that saved entries may still take. That includes a quarter of the margin, because
@@ -61,6 +64,9 @@ func (d diskRoom) countOverdrawnBytes() int64 { return -d.spareBytes - d.marginB
 // GetFreeBytes returns the free space of the data directory's disk as of the last second, or math.MaxInt64
 // if that is unknown. It performs no I/O.
 func (s *Store) GetFreeBytes() int64 { return s.freeBytes.Load() }
+
+// GetUnreservedBytes is GetFreeBytes without the space that the committed entries will take once they are flushed.
+func (s *Store) GetUnreservedBytes() int64 { return s.unreservedBytes.Load() }
 
 func (s *Store) getConfiguredBudget() int64 {
 	return cmp.Or(s.options.BacklogBudgetBytes, math.MaxInt64)

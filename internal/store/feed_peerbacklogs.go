@@ -102,7 +102,7 @@ func (s *Store) ReportBacklog() *nodepb.BacklogReport { return s.backlog.report.
 
 // shareBacklog publishes the store's report, and updates what depends on the reports of all stores.
 func (s *Store) shareBacklog(peers *peerBacklogs) {
-	committedBytes, replicas := s.backlog.committedBytes.Load(), s.listReplicas()
+	committedBytes, replicas := s.credit.committedBytes.Load(), s.listReplicas()
 	own := s.buildBacklogReport(peers.ranking.topology, replicas)
 	if own.GetNeedsReports() || slices.ContainsFunc(slices.Collect(maps.Values(peers.reports)), (*nodepb.BacklogReport).GetNeedsReports) {
 		s.backlog.report.Store(own)
@@ -165,5 +165,5 @@ func (r *replica) countBacklogRoom() int64 {
 	if fullAtBytes == nil {
 		return unlimitedBytes
 	}
-	return max(*fullAtBytes-r.store.backlog.committedBytes.Load(), 0)
+	return max(*fullAtBytes-r.store.credit.committedBytes.Load(), 0)
 }

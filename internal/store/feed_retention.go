@@ -74,8 +74,10 @@ type retention struct {
 	// bulkSequence is the last entry of an import or restore that this store has proposed.
 	bulkSequence atomic.Uint64
 	sizes        committedSizes
-	// fullAtBytes is the value of backlogState.committedBytes at which the shard's voters have no room left, or nil if that is unknown.
+	// fullAtBytes is the value of diskCredit.committedBytes at which the shard's voters have no room left, or nil if that is unknown.
 	fullAtBytes atomic.Pointer[int64]
+	// creditLimits is nil while the voters' disks are unknown.
+	creditLimits atomic.Pointer[creditLimits]
 	// saveMutex serializes the changes of savedSequence and isDestroyed with the files that they stand for.
 	saveMutex   sync.Mutex
 	isDestroyed bool

@@ -23,8 +23,6 @@ type backlogState struct {
 	// report is the result of ReportBacklog.
 	report   atomic.Pointer[nodepb.BacklogReport]
 	discards discardTable
-	// committedBytes is the size of the entries that all replicas have committed since the store was opened.
-	committedBytes atomic.Int64
 	// ranking belongs to runBacklog.
 	ranking voterRanking
 }

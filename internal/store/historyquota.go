@@ -254,11 +254,16 @@ func (r *replica) getHistoryShortage(principal string, tokenGroup uint64) regist
 
 // recordHistoryGrowth counts entries that have committed.
 func (r *replica) recordHistoryGrowth(entries []*logentry.Entry) {
+	var byteCount int64
 	if r.store.options.ArchiveCopyCount > 0 && len(entries) > 0 {
-		byteCount := r.store.history.recordEntries(entries)
+		byteCount = r.store.history.recordEntries(entries)
 		r.retention.sizes.recordRun(sequenceRun{entries[0].GetSequence(), entries[len(entries)-1].GetSequence() + 1}, byteCount)
-		r.store.backlog.committedBytes.Add(byteCount)
+	} else {
+		for _, entry := range entries {
+			byteCount += int64(entry.SizeVT())
+		}
 	}
+	r.store.credit.committedBytes.Add(byteCount)
 }
 
 func (s *Store) updateHistoryQuota(now time.Duration, replicas []*replica) {

@@ -8,7 +8,7 @@ func (s *Store) DescribeSpace() *nodepb.StoreSpace {
 		return new(nodepb.StoreSpace)
 	}
 	defer s.openViews.Release(1)
-	space := &nodepb.StoreSpace{SpareBytes: s.GetFreeBytes() - s.options.ReserveBytes, ReplicaBytes: map[uint32]int64{}}
+	space := &nodepb.StoreSpace{SpareBytes: s.GetUnreservedBytes() - s.options.ReserveBytes, ReplicaBytes: map[uint32]int64{}}
 	for _, replica := range s.listReplicas() {
 		if size, err := s.db.EstimateShardBytes(replica.shard); err == nil {
 			space.ReplicaBytes[GetGroup(replica.shard)] = int64(size)

@@ -78,6 +78,9 @@ type Store struct {
 	backlogBudgetBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.
 	freeBytes atomic.Int64
+	// unreservedBytes is the result of GetUnreservedBytes.
+	unreservedBytes atomic.Int64
+	credit          diskCredit
 	// admittedBytes is the size of the requests that wait for evaluation or release, over all shards.
 	admittedBytes atomic.Int64
 	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
@@ -129,6 +132,7 @@ func Open(options Options) (*Store, error) {
 		replicas:        make(map[uint32]*replica),
 	}
 	s.freeBytes.Store(math.MaxInt64)
+	s.unreservedBytes.Store(math.MaxInt64)
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	if err := s.openHost(); err != nil {
 		s.stop(err)
@@ -178,7 +182,7 @@ func (s *Store) openHost() (err error) {
 	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	// The margin unpins the log before it could stop writes.
-	options.IsLowOnSpace = func() bool { return s.GetFreeBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
+	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	s.host, err = multiraft.Open(options)
 	return err
@@ -254,6 +258,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)
 	group.Go(s.runBacklog)
+	group.Go(s.runDiskSampling)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.
 	select {
 	case <-s.db.Failed():

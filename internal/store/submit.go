@@ -94,7 +94,7 @@ func (s *Store) submitParts(ctx context.Context, shard uint32, tasks []Task, don
 	var ownBytes int64
 	submitted.usage, ownBytes = s.principals.admitBytes(first.Principal, submitted.byteCount)
 	err = cmp.Or(checkAdmittedBytes(first.Priority, s.admittedBytes.Add(submitted.byteCount)-submitted.byteCount, ownBytes),
-		s.checkDiskSpace(shard, first.DiskUse), s.checkBulkLag(tasks))
+		s.checkDiskSpace(shard, first.DiskUse, submitted.byteCount), s.checkBulkLag(tasks))
 	if err != nil {
 		first.finish(err)
 	} else if first.Pacer != nil {

@@ -50,6 +50,8 @@ type Options struct {
 	DescribeComparedShards func(includesPositions bool) *nodepb.ComparedShards
 	// ReportBacklog returns ProbeResponse.BacklogReport.
 	ReportBacklog func() *nodepb.BacklogReport
+	// ReportDisk returns ProbeResponse.Disk.
+	ReportDisk func() *nodepb.DiskReport
 	// DescribeSpace returns ProbeResponse.Space.
 	DescribeSpace func() *nodepb.StoreSpace
 

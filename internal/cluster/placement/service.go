@@ -55,7 +55,7 @@ func (s *membershipService) Probe(ctx context.Context, request *nodepb.ProbeRequ
 		response.ComparedShards = options.DescribeComparedShards(request.DescribePositions)
 	}
 	if options.ReportBacklog != nil {
-		response.BacklogReport = options.ReportBacklog()
+		response.BacklogReport, response.Disk = options.ReportBacklog(), options.ReportDisk()
 	}
 	if request.DescribeSpace && options.Host != nil {
 		response.Space = options.DescribeSpace()

@@ -60,6 +60,8 @@ type DB struct {
 	space            *spaceGuard
 	// isReclaimed means that no document has changed since ReclaimDocuments began.
 	isReclaimed atomic.Bool
+	// unflushedBytes is the result of CountUnflushedBytes.
+	unflushedBytes atomic.Int64
 	// usable ends when fail is called.
 	usable context.Context
 	fail   context.CancelCauseFunc
@@ -73,6 +75,7 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db.watchFailures()
 	db.installBlobGuard()
 	db.space = installSpaceGuard(options, pebbleOptions)
+	db.watchFlushes()
 	err := db.checkFilesExist()
 	if err == nil {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)

@@ -186,3 +186,16 @@ func (g *spaceGuard) admitOutput(category vfs.DiskWriteCategory, freeBytes int64
 	}
 	return true
 }
+
+// CountUnflushedBytes estimates the disk space that the memtables will take.
+func (db *DB) CountUnflushedBytes() int64 { return db.unflushedBytes.Load() }
+
+func (db *DB) watchFlushes() {
+	previous := db.pebbleOptions.EventListener.FlushEnd
+	db.pebbleOptions.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		// A memtable is larger than its batches, so no error accumulates.
+		if previous(info); info.Err == nil {
+			db.unflushedBytes.Add(-min(int64(info.InputBytes), db.unflushedBytes.Load()))
+		}
+	}
+}
