@@ -19,7 +19,7 @@ The vault now counts any remover except the writer itself. An exact answer for t
 that regains access, and of all its tokens. That was not built, because of its expected cost in a large restore. Instead the plan
 and the confirmation say that a named principal's earlier writes *may* come back whenever an account regains access and another
 principal's writes are undone. This can warn needlessly. Writes that only their own principal has removed are still listed as staying.
-`TestPlanNeverSaysThatWithdrawnAccessOfABlockedPrincipalStays` failed before the change.
+A test that is now `TestBlockedPrincipalsUndoneWritesReturnOnlyIfAccepted` failed before the change.
 
 ## An acceptance while the intact shards are down
 

@@ -6,7 +6,7 @@ The state is as specified, but the plan listed those writes as ones that "stay",
 | Option | Verdict |
 |---|---|
 | `--block` omits the principal's earlier writes | Not built. The result would be no state that ever existed, and a blocked provisioner's legitimate records would be lost. |
-| Refuse such a target | Not built. Undoing a wrong restore is exactly this operation. |
+| Refuse such a target | Undoing a wrong restore is exactly this operation. It was [later built](bug-blocked-principals-writes-came-back.md) for blocked principals only. |
 | Compare the target with the intervals of earlier jobs | The first design. It assumed that the vault indexes job rows, which it does not. |
 | Blame the last writer of each row that a restore wrote | Not built. Any later write to the account would hide the thief. |
 | **Compare each field along the row's history** | Chosen |

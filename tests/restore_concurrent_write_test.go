@@ -50,7 +50,8 @@ func TestBlockLastsUntilEveryShardHasFinished(t *testing.T) {
 	}
 	require.NoError(t, c.KillNodes("vault-c"))
 	jobID := c.liveRunner.runRestoreCommand(exitSuccess, "open", "--yes", "--prefix", "app/", "--to", formatTime(target), "--block", "token:"+admin.TokenID).JobID
-	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID)
+	// A vault that has not archived the fence yet has an incomplete history.
+	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--accept-reinstated-writes")
 	c.waitUntil(func() error {
 		acceptedCount := countAcceptedWrites()
 		job, err := c.operator.GetRestore(c.ctx, jobID)

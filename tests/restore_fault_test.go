@@ -78,6 +78,9 @@ func TestRestoreKeepsRevocationThatTheVaultLacks(t *testing.T) {
 	require.True(t, plan.HistoryIncomplete)
 	require.Zero(t, plan.KeptRevocationCount, "the vault has not seen the revocation")
 	c.runner.runRestoreCommand(exitFailure, "run", "--yes", "--prefix", "app/", "--to", formatTime(i.target), "--changed-by", "operator:operator")
+	jobID := c.liveRunner.runRestoreCommand(exitSuccess, "open", "--yes", "--prefix", "app/", "--to", formatTime(i.target), "--block", "client:thief").JobID
+	require.Contains(t, c.vaultRunner.runJSON(exitFailure, "restore", "approve", jobID).Error.Message, "--accept-reinstated-writes")
+	c.liveRunner.runRestoreCommand(exitSuccess, "cancel", jobID)
 	c.restoreIncident(i)
 }
 

@@ -2,7 +2,6 @@ package tests
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -61,7 +60,7 @@ func TestSecondRestoreReportsTheWritesThatTheFirstHasUndone(t *testing.T) {
 	require.Equal(t, map[string]int{thief: 4}, plan.Counts)
 	require.Equal(t, first.CommitTime.UnixNano()-1, plan.UndoTime.UnixNano())
 	_, stderr := c.runner.runText(exitUsage,
-		"restore", "run", "--prefix", "pay/", "--to", formatTime(beforeDeletions), "--changed-by", job, "--block", thief)
+		"restore", "run", "--prefix", "pay/", "--to", formatTime(beforeDeletions), "--changed-by", job, "--block", thief, "--accept-reinstated-writes")
 	require.Contains(t, stderr, "UNDONE WRITES THAT COME BACK")
 	require.Contains(t, stderr, "although undone writes of "+thief+" come back?")
 	require.NotContains(t, stderr, "THAT STAY")
@@ -88,27 +87,49 @@ func TestPlanReportsABlockedPrincipalsWritesThatAnOperatorHasUndone(t *testing.T
 	require.Equal(t, map[string]int{thief: 1}, c.planReinstatedWrites(stolen.CommitTime, "--block", thief).Counts)
 }
 
-func TestPlanNeverSaysThatWithdrawnAccessOfABlockedPrincipalStays(t *testing.T) {
+func TestBlockedPrincipalsUndoneWritesReturnOnlyIfAccepted(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	thief, writeAsThief := c.createWriter("admin/thief")
 	job, writeAsJob := c.createWriter("admin/job")
-	for _, name := range []string{"deleted-token", "deleted-account", "later-writer", "own-deletion"} {
+	refusedNames := []string{"deleted-token", "deleted-account", "disabled-account", "later-writer", "deleted-parent", "annotated-token"}
+	for _, name := range append([]string{"own-deletion", "untouched-access"}, refusedNames...) {
 		c.commitWrite(client.CreateAccount{Name: name})
 	}
+	parent := c.commitWrite(client.IssueToken{Account: "deleted-parent", TTL: longTokenTTL})
 	stolen := writeAsThief(client.IssueToken{Account: "deleted-token"}, client.IssueToken{Account: "deleted-account"},
-		client.UpdateAccount{Name: "later-writer", Scopes: &[]string{"root"}}, client.IssueToken{Account: "own-deletion"})
-	target := c.commitWrite(client.UpdateAccount{Name: "later-writer", Document: new([]byte("document"))}).CommitTime
-	writeAsJob(client.DeleteToken{TokenID: stolen.TokenID})
+		client.IssueToken{Account: "disabled-account"}, client.UpdateAccount{Name: "later-writer", Scopes: &[]string{"root"}},
+		client.IssueToken{Account: "deleted-parent", ParentID: parent.TokenID},
+		client.IssueToken{Account: "own-deletion"}, client.IssueToken{Account: "untouched-access"})
+	annotated, document := writeAsThief(client.IssueToken{Account: "annotated-token"}), []byte("document")
+	c.commitWrite(client.UpdateToken{TokenID: annotated.TokenID, Document: document})
+	target := c.commitWrite(client.UpdateAccount{Name: "later-writer", Document: &document}).CommitTime
+	writeAsJob(client.DeleteToken{TokenID: stolen.TokenID}, client.DeleteToken{TokenID: parent.TokenID}, client.DeleteToken{TokenID: annotated.TokenID})
 	c.commitWrite(client.DeleteAccount{Name: "deleted-account"})
+	c.commitWrite(client.UpdateAccount{Name: "disabled-account", Disabled: new(true)})
 	c.commitWrite(client.UpdateAccount{Name: "later-writer", Scopes: &[]string{"read"}})
+	c.commitWrite(client.UpdateAccount{Name: "untouched-access", Document: &document})
 	writeAsThief(client.DeleteAccount{Name: "own-deletion"})
 	c.waitForArchive(time.Now())
 
-	for name, expectedVerb := range map[string]string{
-		"deleted-token": "come back", "deleted-account": "may come back", "later-writer": "may come back", "own-deletion": "",
-	} {
-		_, stderr := c.runner.runText(exitUsage, "restore", "run", "--prefix", name, "--to", formatTime(target), "--block", job, "--block", thief)
-		assert.Equal(t, expectedVerb == "", strings.Contains(stderr, "THAT STAY"), "account=%s", name)
-		assert.Equal(t, expectedVerb != "", strings.Contains(stderr, thief+" "+expectedVerb+"?"), "account=%s", name)
+	buildArguments := func(subcommand, name string) []string {
+		return []string{subcommand, "--prefix", name, "--to", formatTime(target), "--block", job, "--block", thief, "--yes"}
 	}
+	for _, name := range refusedNames {
+		_, stderr := c.runner.runText(exitFailure, append([]string{"restore"}, buildArguments("run", name)...)...)
+		assert.Regexp(t, "UNDONE WRITES THAT COME BACK\n"+thief+" +1\n", stderr, "account=%s", name)
+		assert.NotContains(t, stderr, "THAT STAY", "account=%s", name)
+		assert.NotContains(t, stderr, "Opened job", "account=%s", name)
+	}
+	for _, name := range []string{"own-deletion", "untouched-access"} {
+		stdout, _ := c.runner.runText(exitSuccess, append([]string{"restore"}, buildArguments("plan", name)...)...)
+		assert.Contains(t, stdout, "THAT STAY", "account=%s", name)
+		assert.NotContains(t, stdout, "--accept-reinstated-writes", "account=%s", name)
+	}
+
+	jobID := c.liveRunner.runRestoreCommand(exitSuccess, buildArguments("open", "deleted-token")...).JobID
+	_, stderr := c.vaultRunner.runText(exitFailure, "restore", "approve", jobID)
+	require.Regexp(t, "vault copy .*: the restore brings back undone writes", stderr)
+	c.requireInvalid(stolen.Token, client.InvalidUnknown)
+	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--wait", "--accept-reinstated-writes")
+	c.requireValid(stolen.Token)
 }

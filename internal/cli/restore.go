@@ -111,7 +111,7 @@ approves it. Writes from now on take precedence over the restore.`,
 }
 
 func newRestoreApproveCommand(app *application) *cobra.Command {
-	var waits, allowsMissingCopies, allowsUncheckedImage bool
+	var waits, allowsMissingCopies, allowsUncheckedImage, acceptsReinstatedWrites bool
 	command := &cobra.Command{
 		Use:   "approve JOB",
 		Short: "Approve an open restore job, which the vault then applies",
@@ -121,7 +121,7 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), validateJobArgument),
 		RunE: func(command *cobra.Command, args []string) error {
 			return app.runRestoreSession(vaultAuthority, func(s *restoreSession) error {
-				s.allowsMissingCopies, s.allowsUncheckedImage = allowsMissingCopies, allowsUncheckedImage
+				s.allowsMissingCopies, s.allowsUncheckedImage, s.acceptsReinstatedWrites = allowsMissingCopies, allowsUncheckedImage, acceptsReinstatedWrites
 				if err := s.reviewAndApprove(command.Context(), args[0]); err != nil {
 					return err
 				}
@@ -131,6 +131,7 @@ terminal it asks for confirmation. The vault then applies the job by itself.`,
 	}
 	registerWaitFlag(command, &waits)
 	registerMissingCopiesFlag(command, &allowsMissingCopies)
+	registerAcceptanceFlag(command, &acceptsReinstatedWrites)
 	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	return command
 }
@@ -141,6 +142,10 @@ func registerUncheckedImageFlag(command *cobra.Command, allowsUncheckedImage *bo
 
 func registerMissingCopiesFlag(command *cobra.Command, allowsMissingCopies *bool) {
 	command.Flags().BoolVar(allowsMissingCopies, "allow-missing-copies", false, "continue without an unreachable copy of the revocations that a recovery lost")
+}
+
+func registerAcceptanceFlag(command *cobra.Command, acceptsReinstatedWrites *bool) {
+	command.Flags().BoolVar(acceptsReinstatedWrites, "accept-reinstated-writes", false, "let undone writes of a --block principal come back, also if the history is incomplete")
 }
 
 func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) error {
@@ -167,7 +172,7 @@ func (s *restoreSession) reviewAndApprove(ctx context.Context, jobID string) err
 }
 
 func newRestoreRunCommand(app *application) *cobra.Command {
-	var allowsMissingCopies, allowsUncheckedImage bool
+	var allowsMissingCopies, allowsUncheckedImage, acceptsReinstatedWrites bool
 	command := &cobra.Command{
 		Use:   "run " + restoreUsage,
 		Short: "Plan, open and approve a restore, and wait for it",
@@ -180,10 +185,11 @@ during the restore.`,
   tessaly restore run --start a --end m --to '2027-01-07 15:30:00+01:00' --yes --json`,
 	}
 	setRestoreAction(app, command, bothAuthorities, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
-		s.allowsMissingCopies, s.allowsUncheckedImage = allowsMissingCopies, allowsUncheckedImage
+		s.allowsMissingCopies, s.allowsUncheckedImage, s.acceptsReinstatedWrites = allowsMissingCopies, allowsUncheckedImage, acceptsReinstatedWrites
 		return s.runRestore(ctx, restore)
 	})
 	registerMissingCopiesFlag(command, &allowsMissingCopies)
+	registerAcceptanceFlag(command, &acceptsReinstatedWrites)
 	registerUncheckedImageFlag(command, &allowsUncheckedImage)
 	return command
 }
@@ -197,6 +203,9 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	output.printText(s.app.stderr)
 	if plan.GetStaleSince() != nil {
 		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
+	}
+	if err := s.checkAcceptance(plan); err != nil {
+		return err
 	}
 	if err := s.app.confirm(ctx, "Restore %s%s?", newRestoreSpecificationOutput(specification), output.formatReinstatementClause()); err != nil {
 		return err

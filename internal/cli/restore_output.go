@@ -57,6 +57,8 @@ type restorePlanOutput struct {
 	StaleSince              timestamp               `json:"stale_since"`
 	EarlierWrites           *earlierWritesOutput    `json:"earlier_writes,omitempty"`
 	ReinstatedWrites        *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
+	// RequiresAcceptance is set if the vault refuses the job without --accept-reinstated-writes.
+	RequiresAcceptance bool `json:"requires_acceptance"`
 	// MatchedNothing is set if ChangedBy selects no record.
 	MatchedNothing   bool `json:"matched_nothing,omitempty"`
 	listsAllAccounts bool
@@ -162,7 +164,7 @@ func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.Res
 		KeptRevocationCount: plan.GetKeptRevocationCount(), RegrantedAccountCount: plan.GetRegrantedAccountCount(),
 		RegrantedAdminAccountCount: plan.GetRegrantedAdminAccountCount(), RegrantedAdminAccounts: append([]string{}, plan.GetRegrantedAdminAccounts()...),
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
-		ReinstatedWrites: newReinstatedWritesOutput(plan), RemovedTokens: map[string]uint64{},
+		ReinstatedWrites: newReinstatedWritesOutput(plan), RemovedTokens: map[string]uint64{}, RequiresAcceptance: plan.GetRequiresAcceptance(),
 	}
 	output.JobID, output.ignoresJob = plan.GetJobId(), plan.GetJobId() != request.GetJobId()
 	output.MatchedNothing = output.ChangedBy != "" && output.countRecords() == 0
@@ -196,6 +198,9 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 	o.ReinstatedWrites.printText(output)
 	reinstatedPrincipals := append(o.ReinstatedWrites.listPrincipals(), o.listPossiblyReinstatedPrincipals()...)
 	o.EarlierWrites.printText(output, reinstatedPrincipals, func(target timestamp) string { return "--to " + target.String() })
+	if o.RequiresAcceptance {
+		_, _ = fmt.Fprintln(output, "\nUndone writes of a blocked principal come back, or may do so. The approval requires --accept-reinstated-writes.")
+	}
 	if o.MatchedNothing {
 		_, _ = fmt.Fprintln(output, "\nWarning: nothing matched; check the principal, the range and the time.")
 	}

@@ -14,6 +14,7 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/restore"
 )
 
 // maxQuestionPrincipals bounds the principals that a confirmation names.
@@ -52,7 +53,7 @@ func (o *reinstatedWritesOutput) printText(output io.Writer) {
 }
 
 // listPossiblyReinstatedPrincipals returns the further principals with earlier writes whose access another one may have removed. The
-// vault follows single records, so it misses a token that becomes valid with its account, and a scope that another write passed on.
+// vault searches for that only among the blocked principals' writes.
 func (o *restorePlanOutput) listPossiblyReinstatedPrincipals() []string {
 	if o.EarlierWrites == nil || o.RegrantedAccountCount == 0 {
 		return nil
@@ -64,6 +65,14 @@ func (o *restorePlanOutput) listPossiblyReinstatedPrincipals() []string {
 		hasOtherWriter := slices.ContainsFunc(laterWriters, func(writer string) bool { return writer != principal })
 		return !hasOtherWriter || slices.Contains(reinstated, principal)
 	})
+}
+
+// checkAcceptance anticipates the vault's refusal, so that no job is opened for it.
+func (s *restoreSession) checkAcceptance(plan *vaultv1.RestorePlan) error {
+	if plan.GetRequiresAcceptance() && !s.acceptsReinstatedWrites {
+		return withExitCode(exitFailure, restore.ErrAcceptanceRequired)
+	}
+	return nil
 }
 
 // formatReinstatementClause returns the end of a confirmation's question.

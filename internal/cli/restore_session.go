@@ -44,6 +44,8 @@ type restoreSession struct {
 	allowsMissingCopies bool
 	// allowsUncheckedImage plans and approves a restore from unverified history.
 	allowsUncheckedImage bool
+	// acceptsReinstatedWrites approves a job whose plan requires that.
+	acceptsReinstatedWrites bool
 }
 
 // runRestoreSession opens the clients of authority for the duration of run.
@@ -180,7 +182,7 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 		// --timeout does not apply.
 		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
 			&vaultv1.ApproveRestoreRequest{
-				JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true,
+				JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true, AcceptReinstatedWrites: true,
 				AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
 			}) {
 			if result.err != nil && plan.GetNeedsEveryCopy() && !s.allowsMissingCopies {
@@ -194,7 +196,7 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 	defer cancel()
 	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
 		&vaultv1.ApproveRestoreRequest{
-			JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(),
+			JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(), AcceptReinstatedWrites: s.acceptsReinstatedWrites,
 			AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
 		})
 	var errs []error

@@ -105,8 +105,7 @@ func (c *comparison) scanKind(ctx context.Context, account *accountChanges, kind
 			return err == nil && (change.key.Kind != kind || !change.differs) || yield(change, err)
 		}
 		if account.isTruncated {
-			// No name contains a byte below 2, so this range holds one name.
-			c.scan(ctx, registry.NameRange{Start: account.name, End: account.name + "\x01"})(visit)
+			c.scan(ctx, selectName(account.name))(visit)
 			return
 		}
 		for _, change := range account.rows {
@@ -115,4 +114,9 @@ func (c *comparison) scanKind(ctx context.Context, account *accountChanges, kind
 			}
 		}
 	}
+}
+
+// selectName returns the range of one name, given that none contains a byte below 2.
+func selectName(name string) registry.NameRange {
+	return registry.NameRange{Start: name, End: name + "\x01"}
 }

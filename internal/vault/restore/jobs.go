@@ -101,8 +101,14 @@ func (m *Manager) ApproveRestore(ctx context.Context, request *vaultv1.ApproveRe
 	for _, job := range jobs {
 		approval.FenceSequences = append(approval.FenceSequences, job.GetFenceSequence())
 	}
-	if err := m.prepareShards(ctx, jobs, request); err != nil || request.GetValidateOnly() {
+	if err := m.prepareShards(ctx, jobs, request); err != nil {
 		return err
+	}
+	if err := m.checkAcceptance(ctx, jobs, request); err != nil || request.GetValidateOnly() {
+		return err
+	}
+	if request.GetAcceptReinstatedWrites() {
+		m.options.Logger.Info("the approver accepts undone writes of blocked principals", "job_id", request.GetJobId(), "operator", operator)
 	}
 	return m.recordApproval(approval)
 }

@@ -80,7 +80,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
-	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff, ancestorIssuers: map[token.ID]string{}}
+	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff, ancestorIssuers: map[token.ID]string{}, reinstatedWrites: map[writeID]bool{}}
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
 		return nil, err
 	}
@@ -116,6 +116,8 @@ type planner struct {
 	wildcards map[token.Digest]*logentry.RevocationRow
 	// ancestorIssuers caches, for the current account, who issued an ancestor after the target time.
 	ancestorIssuers map[token.ID]string
+	// reinstatedWrites is the set of those that the plan counts for the current account.
+	reinstatedWrites map[writeID]bool
 }
 
 func (p *planner) planChanges(ctx context.Context) error {
@@ -151,7 +153,9 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 		return err
 	}
 	clear(p.ancestorIssuers)
-	hasSteps, grantsAccess := false, false
+	clear(p.reinstatedWrites)
+	var regained regainedAccess
+	hasSteps, grantsAccess, hasBlocks := false, false, len(p.request.GetSpecification().GetBlockedPrincipals()) > 0
 	err := p.emitSteps(ctx, account, func(s step) error {
 		if restoration := s.message.GetRestoreToken(); restoration != nil && !s.isLiveToken && slices.Contains(account.blockedUIDs, restoration.GetAccountUid()) {
 			return nil
@@ -163,12 +167,19 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 		}
 		hasSteps, grantsAccess = true, grantsAccess || s.grantsAccess()
 		s.addTo(p.plan.GetChanges())
+		if hasBlocks {
+			regained.addStep(s)
+		}
 		if err := p.describeStep(ctx, account, s); err != nil {
 			return err
 		}
 		return p.planReinstatedWrites(ctx, s)
 	})
 	if err != nil || !hasSteps {
+		return err
+	}
+	p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || hasBlocks && p.plan.GetHistoryIncomplete()
+	if err := p.planBlockedWrites(ctx, account, &regained); err != nil {
 		return err
 	}
 	for _, writer := range account.writers {
@@ -277,6 +288,7 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 		}
 		lowerFirstReinstatedTime(total, part.GetFirstReinstatedTime())
 		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()
+		total.RequiresAcceptance = total.GetRequiresAcceptance() || part.GetRequiresAcceptance()
 		total.NeedsEveryCopy = total.GetNeedsEveryCopy() || part.GetNeedsEveryCopy()
 		total.HistoryIncomplete = total.GetHistoryIncomplete() || part.GetHistoryIncomplete()
 		if since := part.GetStaleSince(); since != nil && (total.GetStaleSince() == nil || since.AsTime().Before(total.GetStaleSince().AsTime())) {

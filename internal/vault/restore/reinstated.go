@@ -24,40 +24,39 @@ type recordVersion struct {
 	fields recordFields
 }
 
-// planReinstatedWrites adds the writes that the step brings back after they were undone. See journal/reinstated-writes.md.
+// planReinstatedWrites adds the writes that the step brings back after a restore has undone them. See journal/reinstated-writes.md.
 func (p *planner) planReinstatedWrites(ctx context.Context, s step) error {
-	if s.change == nil {
+	if s.change == nil || !slices.ContainsFunc(s.change.writers, func(writer history.Writer) bool { return registry.IsRestorePrincipal(writer.Principal) }) {
 		return nil
 	}
-	var reinstated []*history.Version
-	if slices.ContainsFunc(s.change.writers, func(writer history.Writer) bool { return registry.IsRestorePrincipal(writer.Principal) }) {
-		versions, err := p.readRecordVersions(ctx, s.change.key)
-		if err != nil {
-			return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
-		}
-		reinstated = listUndoneWrites(versions, p.targetSequence)
+	versions, err := p.readRecordVersions(ctx, s.change.key)
+	if err != nil {
+		return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
 	}
-	if p.isWithdrawnWriteOfBlockedPrincipal(s) && !slices.ContainsFunc(reinstated, func(version *history.Version) bool {
-		return version.Sequence == s.change.target.Sequence
-	}) {
-		reinstated = append(reinstated, s.change.target)
-	}
-	for _, version := range reinstated {
-		addWriteCount(p.plan.GetReinstatedWrites(), version.Principal, 1)
-		lowerFirstReinstatedTime(p.plan, timestamppb.New(time.Unix(0, version.CommitTime)))
+	for _, version := range listUndoneWrites(versions, p.targetSequence) {
+		p.addReinstatedWrite(version)
 	}
 	return nil
 }
 
-// isWithdrawnWriteOfBlockedPrincipal reports whether the step returns access that a blocked principal wrote and another one removed.
-func (p *planner) isWithdrawnWriteOfBlockedPrincipal(s step) bool {
-	blocked := p.request.GetSpecification().GetBlockedPrincipals()
-	if s.change.target == nil || !slices.Contains(blocked, s.change.target.Principal) || !s.grantsAccess() {
-		return false
+// writeID identifies one version of a row.
+type writeID struct {
+	key      string
+	sequence uint64
+}
+
+// addReinstatedWrite counts each write of the current account once.
+func (p *planner) addReinstatedWrite(version *history.Version) {
+	id := writeID{string(version.Key), version.Sequence}
+	if p.reinstatedWrites[id] {
+		return
 	}
-	return slices.ContainsFunc(s.change.writers, func(writer history.Writer) bool {
-		return writer.Principal != "" && writer.Principal != s.change.target.Principal
-	})
+	p.reinstatedWrites[id] = true
+	addWriteCount(p.plan.GetReinstatedWrites(), version.Principal, 1)
+	lowerFirstReinstatedTime(p.plan, timestamppb.New(time.Unix(0, version.CommitTime)))
+	if slices.Contains(p.request.GetSpecification().GetBlockedPrincipals(), version.Principal) {
+		p.plan.RequiresAcceptance = true
+	}
 }
 
 // lowerFirstReinstatedTime ignores a nil commitTime.

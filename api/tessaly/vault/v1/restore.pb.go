@@ -301,9 +301,12 @@ type RestorePlan struct {
 	// A token with RecordDiff.descends_from counts for that principal.
 	RemovedTokens map[string]uint64 `protobuf:"bytes,14,rep,name=removed_tokens,json=removedTokens,proto3" json:"removed_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in the request. A node of an earlier release leaves it empty, and compares the target time with the present.
-	JobId         string `protobuf:"bytes,15,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobId string `protobuf:"bytes,15,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Undone writes of blocked_principals come back, or the history lacks the entries to rule that out. The approval then
+	// needs accept_reinstated_writes.
+	RequiresAcceptance bool `protobuf:"varint,16,opt,name=requires_acceptance,json=requiresAcceptance,proto3" json:"requires_acceptance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -439,6 +442,13 @@ func (x *RestorePlan) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *RestorePlan) GetRequiresAcceptance() bool {
+	if x != nil {
+		return x.RequiresAcceptance
+	}
+	return false
 }
 
 type RestoreDiff struct {
@@ -633,8 +643,11 @@ type ApproveRestoreRequest struct {
 	AllowMissingCopies bool `protobuf:"varint,6,opt,name=allow_missing_copies,json=allowMissingCopies,proto3" json:"allow_missing_copies,omitempty"`
 	// As in PlanRestoreRequest.
 	AllowUncheckedImage bool `protobuf:"varint,7,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Without it, a job with blocked_principals is planned first, which takes as long as PlanRestore. The call fails with
+	// FAILED_PRECONDITION if that plan has requires_acceptance.
+	AcceptReinstatedWrites bool `protobuf:"varint,8,opt,name=accept_reinstated_writes,json=acceptReinstatedWrites,proto3" json:"accept_reinstated_writes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ApproveRestoreRequest) Reset() {
@@ -712,6 +725,13 @@ func (x *ApproveRestoreRequest) GetAllowMissingCopies() bool {
 func (x *ApproveRestoreRequest) GetAllowUncheckedImage() bool {
 	if x != nil {
 		return x.AllowUncheckedImage
+	}
+	return false
+}
+
+func (x *ApproveRestoreRequest) GetAcceptReinstatedWrites() bool {
+	if x != nil {
+		return x.AcceptReinstatedWrites
 	}
 	return false
 }
@@ -990,7 +1010,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xe2\b\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\x93\t\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -1008,7 +1028,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x11reinstated_writes\x18\f \x03(\v23.tessaly.vault.v1.RestorePlan.ReinstatedWritesEntryR\x10reinstatedWrites\x12N\n" +
 	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x12W\n" +
 	"\x0eremoved_tokens\x18\x0e \x03(\v20.tessaly.vault.v1.RestorePlan.RemovedTokensEntryR\rremovedTokens\x12\x15\n" +
-	"\x06job_id\x18\x0f \x01(\tR\x05jobId\x1a?\n" +
+	"\x06job_id\x18\x0f \x01(\tR\x05jobId\x12/\n" +
+	"\x13requires_acceptance\x18\x10 \x01(\bR\x12requiresAcceptance\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
@@ -1033,7 +1054,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x0frestored_scopes\x18\b \x03(\tR\x0erestoredScopes\x12+\n" +
 	"\x11restored_disabled\x18\t \x01(\bR\x10restoredDisabled\x12#\n" +
 	"\rdescends_from\x18\n" +
-	" \x01(\tR\fdescendsFrom\"\xf6\x02\n" +
+	" \x01(\tR\fdescendsFrom\"\xb0\x03\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
@@ -1041,7 +1062,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12/\n" +
 	"\x13reapply_revocations\x18\x05 \x01(\bR\x12reapplyRevocations\x120\n" +
 	"\x14allow_missing_copies\x18\x06 \x01(\bR\x12allowMissingCopies\x122\n" +
-	"\x15allow_unchecked_image\x18\a \x01(\bR\x13allowUncheckedImage\"\x18\n" +
+	"\x15allow_unchecked_image\x18\a \x01(\bR\x13allowUncheckedImage\x128\n" +
+	"\x18accept_reinstated_writes\x18\b \x01(\bR\x16acceptReinstatedWrites\"\x18\n" +
 	"\x16ApproveRestoreResponse\"*\n" +
 	"\x11RestoreJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xb4\x03\n" +
