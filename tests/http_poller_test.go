@@ -53,7 +53,7 @@ func TestChecksOnThePollerGetTheResponsesOfNetHTTP(t *testing.T) {
 			{http.MethodGet, "/v1/auth", "", []string{"Authorization", bearer, "Cookie", strings.Repeat("c", 20<<10)}},
 			{http.MethodPut, "/v1/auth//orders/../livez?page=2", "ignored", []string{"Authorization", bearer}},
 			{http.MethodPost, "/oauth2/introspect", encodeTokenForm(secret), form},
-			{http.MethodPost, "/oauth2/introspect", encodeTokenForm(secret) + "&hint=" + strings.Repeat("h", 2000), form},
+			{http.MethodPost, "/oauth2/introspect", encodeTokenForm(secret) + "&token_type_hint=" + strings.Repeat("h", 2000), form},
 			{http.MethodPost, "/oauth2/introspect", encodeTokenForm(secret) + "&client_secret=other", form},
 			{http.MethodPost, "/oauth2/introspect", encodeTokenForm(secret), nil},
 			{http.MethodPost, "/v1/check", document, nil},

@@ -39,7 +39,7 @@ func FuzzParseRequestBody(f *testing.F) {
 			request.Header = http.Header{"Content-Type": {formContentType}, "Authorization": {authorization}}
 			return request
 		}
-		if _, tokenString, err := parseOAuthRequest(new(requestBuffers), httptest.NewRecorder(), buildRequest()); err == nil {
+		if _, tokenString, err := parseOAuthRequest(new(requestBuffers), httptest.NewRecorder(), buildRequest(), false); err == nil {
 			require.NotEmpty(t, tokenString)
 		}
 		if review, err := parseTokenReview(new(requestBuffers), httptest.NewRecorder(), buildRequest()); err == nil {

@@ -22,6 +22,9 @@ const (
 	formContentType   = "application/x-www-form-urlencoded"
 )
 
+// ignoredOAuthParameters are those that OAuth libraries send with an introspection, and that restrict nothing.
+var ignoredOAuthParameters = []string{"token_type_hint", "client_id", "client_assertion", "client_assertion_type"}
+
 // inactiveIntrospection gives no reason, as RFC 7662 advises.
 var inactiveIntrospection = []byte(`{"active":false}`)
 
@@ -29,7 +32,7 @@ var inactiveIntrospection = []byte(`{"active":false}`)
 func handleIntrospection(response http.ResponseWriter, request *http.Request) {
 	c := beginCheck(response, request, writeIntrospectionResponse)
 	var err error
-	if c.authorization, c.tokenString, err = parseOAuthRequest(c.requestBuffers, response, request); err == nil {
+	if c.authorization, c.tokenString, err = parseOAuthRequest(c.requestBuffers, response, request, true); err == nil {
 		err = c.parameters.addQuery(request.URL.RawQuery, "")
 	}
 	c.runWithParameters(err)
@@ -77,7 +80,7 @@ func encodeIntrospection(document *jx.Writer, checked *tessalyv1.CheckResponse) 
 func (s *Services) handleRevocation(response http.ResponseWriter, request *http.Request) {
 	buffers := acquireBuffers()
 	defer buffers.release()
-	authorization, tokenString, err := parseOAuthRequest(buffers, response, request)
+	authorization, tokenString, err := parseOAuthRequest(buffers, response, request, false)
 	if err == nil && request.URL.Query().Has("token") {
 		err = newArgumentError("the query has a token parameter, expected one only in the body")
 	}
@@ -154,7 +157,8 @@ func findNativeToken(text string) (found string, isFound bool) {
 // parseOAuthRequest returns the caller's credentials and the token parameter. It never takes a token from the
 // query, which access logs record, and ignores token_type_hint, because there is one type of token. It adds a scope or
 // an audience to buffers.parameters. It builds no url.Values, to save that map's allocations on every check.
-func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, request *http.Request) (authorization []string, tokenString string, err error) {
+// A check refuses an unknown parameter, which may be a misspelled requirement.
+func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, request *http.Request, isCheck bool) (authorization []string, tokenString string, err error) {
 	if !hasFormContentType(request) {
 		return nil, "", newArgumentError("Content-Type must be %s", formContentType)
 	}
@@ -182,6 +186,8 @@ func parseOAuthRequest(buffers *requestBuffers, response http.ResponseWriter, re
 		case name == "client_secret":
 			// The services reject a caller with several credentials.
 			authorization = append(slices.Clip(authorization), "Bearer "+value)
+		case isCheck && !slices.Contains(ignoredOAuthParameters, name):
+			return nil, "", newArgumentError("unknown form parameter %.40q, expected token, %s or %s", name, scopeParameter, audienceParameter)
 		}
 	}
 	if tokenCount != 1 || tokenString == "" {

@@ -38,7 +38,8 @@ func listParameters(request proto.Message, pathField protoreflect.Name) (paramet
 		for index := range fields.Len() {
 			field := fields.Get(index)
 			name, jsonName := prefix+field.TextName(), jsonPrefix+field.JSONName()
-			if field.Message() != nil {
+			// A well-known type, such as a duration, is one parameter.
+			if field.Message() != nil && field.Message().FullName().Parent() != "google.protobuf" {
 				addFields(field.Message().Fields(), name+".", jsonName+".")
 			} else if name != string(pathField) {
 				parameters.names, parameters.jsonNames = append(parameters.names, name), append(parameters.jsonNames, jsonName)
