@@ -29,9 +29,9 @@ func hideDeadlines(next http.Handler) http.Handler {
 	})
 }
 
-// sendRequest serves handler, and returns the result of a request with a valid token. stop ends the server.
-func sendRequest(t *testing.T, isHTTP2 bool, handler http.Handler, body io.Reader) (responses <-chan *http.Response, stop func()) {
-	listener, protocols, result := bufconn.Listen(1<<16), new(http.Protocols), make(chan *http.Response, 1)
+// sendRequest serves handler, and returns the response body of a request with a valid token. stop ends the server.
+func sendRequest(t *testing.T, isHTTP2 bool, handler http.Handler, body io.Reader) (bodies <-chan io.Reader, stop func()) {
+	listener, protocols, result := bufconn.Listen(1<<16), new(http.Protocols), make(chan io.Reader, 1)
 	protocols.SetHTTP1(!isHTTP2)
 	protocols.SetUnencryptedHTTP2(isHTTP2)
 	server := &http.Server{Handler: handler, Protocols: protocols, ReadHeaderTimeout: time.Minute}
@@ -41,8 +41,9 @@ func sendRequest(t *testing.T, isHTTP2 bool, handler http.Handler, body io.Reade
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer valid")
 	go func() {
-		response, _ := transport.RoundTrip(request) //nolint:bodyclose // Closing the server ends the body.
-		result <- response
+		if response, err := transport.RoundTrip(request); err == nil { //nolint:bodyclose // Closing the server ends the body.
+			result <- response.Body
+		}
 	}()
 	return result, func() { require.NoError(t, server.Close()) }
 }
@@ -104,14 +105,14 @@ func TestUploadArrivesWhole(t *testing.T) {
 func TestRevocationEndsOneLargeWriteBehindHiddenDeadlines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authorizer, checker := newAuthorizer()
-		responses, stop := sendRequest(t, false, hideDeadlines(authorizer.Handler(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		bodies, stop := sendRequest(t, false, hideDeadlines(authorizer.Handler(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 			_, _ = response.Write(make([]byte, 16<<20))
 		}))), nil)
 		defer stop()
-		response := <-responses
+		body := <-bodies
 		requireEndAfterRevocation(t, checker, func() {
 			for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
-				_, err = io.CopyN(io.Discard, response.Body, 16<<10)
+				_, err = io.CopyN(io.Discard, body, 16<<10)
 			}
 		})
 	})
