@@ -30,18 +30,19 @@ type keyHistoryOutput struct {
 }
 
 type keyEventOutput struct {
-	CommitTime     timestamp `json:"commit_time"`
-	Sequence       uint64    `json:"sequence"`
-	FromImage      bool      `json:"from_image"`
-	Principal      string    `json:"principal"`
-	Operation      string    `json:"operation"`
-	Row            string    `json:"row"`
-	Name           string    `json:"name,omitempty"`
-	Deleted        bool      `json:"deleted"`
-	AccountUID     string    `json:"account_uid,omitempty"`
-	Scopes         []string  `json:"scopes,omitempty"`
-	Disabled       bool      `json:"disabled,omitempty"`
-	DocumentDigest string    `json:"document_digest,omitempty"`
+	CommitTime      timestamp `json:"commit_time"`
+	Sequence        uint64    `json:"sequence"`
+	FromImage       bool      `json:"from_image"`
+	Principal       string    `json:"principal"`
+	Operation       string    `json:"operation"`
+	Row             string    `json:"row"`
+	Name            string    `json:"name,omitempty"`
+	AncestorTokenID string    `json:"ancestor_token_id,omitempty"`
+	Deleted         bool      `json:"deleted"`
+	AccountUID      string    `json:"account_uid,omitempty"`
+	Scopes          []string  `json:"scopes,omitempty"`
+	Disabled        bool      `json:"disabled,omitempty"`
+	DocumentDigest  string    `json:"document_digest,omitempty"`
 }
 
 func newVaultHistoryCommand(app *application) *cobra.Command {
@@ -51,8 +52,9 @@ func newVaultHistoryCommand(app *application) *cobra.Command {
 		Use:   "history ACCOUNT|TOKEN_ID|-",
 		Short: "List the archived writes to an account or a token",
 		Long: `List who wrote an account or a token, and when, newest first. The list includes the revocations that name it or
-one of its prefixes and, for a token, the writes to its account. To undo a write, restore to the commit time of the
-line below it. With -, the command reads a token or its ID from stdin, and sends only the ID.`,
+one of its prefixes and, for a token, the writes to its account and to the credentials from which it descends. To
+undo a write, restore to the commit time of the line below it. With -, the command reads a token or its ID from stdin,
+and sends only the ID.`,
 		Example: `  tessaly vault history payments/prod/ledger
   tessaly vault history payments/prod/ledger --to '2h ago' --limit 10
   tessaly vault history - < leaked.token`,
@@ -109,7 +111,7 @@ func convertKeyEvent(event *vaultv1.KeyEvent) keyEventOutput {
 	converted := keyEventOutput{
 		CommitTime: convertTimestamp(event.GetCommitTime()), Sequence: event.GetSequence(), FromImage: event.GetFromImage(),
 		Principal: event.GetPrincipal(), Operation: event.GetOperation(), Row: formatEnum(event.GetRowType(), "ROW_TYPE_"), Name: event.GetName(),
-		Deleted: event.GetDeleted(), Scopes: event.GetScopes(), Disabled: event.GetDisabled(), DocumentDigest: hex.EncodeToString(event.GetDocumentDigest()),
+		AncestorTokenID: event.GetAncestorTokenId(), Deleted: event.GetDeleted(), Scopes: event.GetScopes(), Disabled: event.GetDisabled(), DocumentDigest: hex.EncodeToString(event.GetDocumentDigest()),
 	}
 	if event.GetAccountUid() != 0 {
 		converted.AccountUID = formatUID(event.GetAccountUid())
@@ -123,6 +125,7 @@ func (o keyHistoryOutput) formatKeyEvent(event keyEventOutput) []string {
 		isPresent bool
 		text      string
 	}{
+		{event.AncestorTokenID != "", "token_id=" + event.AncestorTokenID},
 		{event.Deleted, "deleted"},
 		{event.Row == "prefix_revocation", "prefix=" + event.Name},
 		{event.AccountUID != "", "uid=" + event.AccountUID},

@@ -27,6 +27,8 @@ const (
 	maxEventPolls      = 20
 	eventPollInterval  = 50 * time.Millisecond
 	maxFoundPrincipals = 10_000
+	// maxHealthyEventLag is the age of a shard's head beyond the flush interval. An idle shard has an entry every second.
+	maxHealthyEventLag = 2 * time.Second
 )
 
 type eventService struct {
@@ -71,10 +73,13 @@ func (e *eventService) ListEvents(ctx context.Context, request *vaultv1.ListEven
 				break
 			}
 		}
+		headTime := shard.GetHead().GetCommitTime()
+		isLagging := e.server.clock.Now().Sub(time.Unix(0, headTime)) > e.server.config.FlushInterval.Duration+maxHealthyEventLag
 		page, err := events.ListPage(ctx, shard, request)
 		if err != nil {
 			return nil, status.Errorf(codes.Unavailable, "list events: shard=%d: %v", request.GetShard(), err)
 		}
+		page.EndsAtLaggingHead = isLagging && page.GetThroughTime() >= headTime
 		return page, nil
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.EventPage, error) {
 		return vaultv1.NewEventServiceClient(connection).ListEvents(ctx, request, grpc.MaxCallRecvMsgSize(restore.MaxPlanSize))

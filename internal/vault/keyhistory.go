@@ -32,6 +32,11 @@ var rowTypes = map[logentry.Kind]vaultv1.RowType{
 	logentry.KindPrefixRevocation:        vaultv1.RowType_ROW_TYPE_PREFIX_REVOCATION,
 }
 
+var ancestorRowTypes = map[logentry.Kind]vaultv1.RowType{
+	logentry.KindToken:           vaultv1.RowType_ROW_TYPE_ANCESTOR,
+	logentry.KindTokenRevocation: vaultv1.RowType_ROW_TYPE_ANCESTOR_REVOCATION,
+}
+
 func (a *auditService) GetKeyHistory(ctx context.Context, request *vaultv1.GetKeyHistoryRequest) (*vaultv1.KeyHistory, error) {
 	s := a.server
 	slot, tokenID, err := parseHistoryKey(request.GetKey())
@@ -74,7 +79,11 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 		}
 		response.Account, keys = marker.GetAccount(), [][]byte{logentry.IDKey(logentry.KindTokenRevocation, *tokenID)}
 		if response.GetAccount() != "" {
-			keys = append(keys, logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), *tokenID))
+			rowKeys, err := listTokenAndAncestorKeys(ctx, shard, marker, *tokenID)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, rowKeys...)
 		}
 	}
 	versions, err := readNewestVersions(ctx, shard, append(keys, revocations.ListAccountKeys(response.GetAccount())...), request)
@@ -83,13 +92,28 @@ func readKeyHistory(ctx context.Context, shard *history.Shard, request *vaultv1.
 	}
 	response.Truncated = len(versions) > int(request.GetLimit())
 	for _, version := range versions[:min(len(versions), int(request.GetLimit()))] {
-		event, err := describeVersion(ctx, shard, version)
+		event, err := describeVersion(ctx, shard, version, tokenID)
 		if err != nil {
 			return nil, fmt.Errorf("describe row: shard=%d sequence=%d: %w", shard.GetNumber(), version.Sequence, err)
 		}
 		response.Events = append(response.Events, event)
 	}
 	return response, nil
+}
+
+// listTokenAndAncestorKeys returns the key of a token's row, and those of each ancestor's row and revocation.
+func listTokenAndAncestorKeys(ctx context.Context, shard *history.Shard, marker *logentry.TokenMarkerRow, id token.ID) ([][]byte, error) {
+	keys := [][]byte{logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id)}
+	var row logentry.TokenRow
+	version, err := shard.FindNewestValue(ctx, keys[0])
+	if version != nil {
+		err = row.UnmarshalVT(version.Value)
+	}
+	for _, ancestorID := range row.ListAncestors() {
+		keys = append(keys, logentry.IDKey(logentry.KindTokenRevocation, ancestorID),
+			logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), ancestorID))
+	}
+	return keys, err
 }
 
 // readNewestVersions returns up to one version more than the request's limit, newest first.
@@ -114,11 +138,14 @@ func readNewestVersions(ctx context.Context, shard *history.Shard, keys [][]byte
 	return versions, nil
 }
 
-func describeVersion(ctx context.Context, shard *history.Shard, version *history.Version) (*vaultv1.KeyEvent, error) {
+func describeVersion(ctx context.Context, shard *history.Shard, version *history.Version, tokenID *token.ID) (*vaultv1.KeyEvent, error) {
 	key, err := logentry.ParseKey(version.Key)
 	event := &vaultv1.KeyEvent{
 		Sequence: version.Sequence, CommitTime: convertTime(version.CommitTime), FromImage: version.FromImage, Principal: version.Principal,
 		Operation: logentry.FormatOperation(version.Operation), RowType: rowTypes[key.Kind], Name: string(key.Name), Deleted: version.Deleted,
+	}
+	if rowType, isTokenKind := ancestorRowTypes[key.Kind]; isTokenKind && key.TokenID != *tokenID {
+		event.RowType, event.AncestorTokenId = rowType, key.TokenID.String()
 	}
 	if err != nil || version.Deleted || !key.Kind.IsRestorable() {
 		return event, err

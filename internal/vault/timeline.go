@@ -16,6 +16,7 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/anomaly"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
@@ -24,9 +25,11 @@ const (
 	// maxWindowBuckets bounds the buckets of one series, and maxTimelineBuckets those of all named principals.
 	maxWindowBuckets   = 3600
 	maxTimelineBuckets = 200_000
+	// Beyond that limit, maxKeptBuckets remain of the series with up to maxShortSeriesBuckets, and as many of the longer ones.
+	maxKeptBuckets        = maxTimelineBuckets * 3 / 8
+	maxShortSeriesBuckets = 100
 	// maxParallelTimelineShards each hold up to maxTimelineBuckets.
 	maxParallelTimelineShards = 12
-	otherPrincipals           = "(others)"
 	maxTimelineSecond         = math.MaxInt64/int64(time.Second) - 1
 )
 
@@ -80,10 +83,14 @@ type seriesKey struct{ principal, operation string }
 
 // timelineBuilder sums operation counts over shards and nodes.
 type timelineBuilder struct {
-	request     *vaultv1.GetTimelineRequest
-	timeline    *vaultv1.Timeline
-	series      map[seriesKey]map[uint32]*vaultv1.TimelineBucket
-	bucketCount int
+	request  *vaultv1.GetTimelineRequest
+	timeline *vaultv1.Timeline
+	series   map[seriesKey]map[uint32]*vaultv1.TimelineBucket
+	// bucketCount omits the buckets of anomaly.OtherPrincipals.
+	bucketCount     int
+	hasMergedSeries bool
+	// hasFixedSeries counts every key that series lacks as anomaly.OtherPrincipals.
+	hasFixedSeries bool
 }
 
 func newTimelineBuilder(request *vaultv1.GetTimelineRequest) *timelineBuilder {
@@ -111,6 +118,24 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 		StartSecond: b.request.GetStartSecond(), EndSecond: b.request.GetEndSecond(), BucketSeconds: b.timeline.GetBucketSeconds(),
 		Principal: b.request.GetPrincipal(), Prefix: b.request.GetPrefix(),
 	}
+	return b.addCounts(func() error { return b.addActivity(ctx, shard, query) })
+}
+
+// addCounts calls add, and repeats that once for the series that remain if some were merged. A merged series that has returned
+// would otherwise lack its earlier buckets, and look like a burst.
+func (b *timelineBuilder) addCounts(add func() error) error {
+	if err := add(); err != nil || !b.hasMergedSeries {
+		return err
+	}
+	for _, buckets := range b.series {
+		clear(buckets)
+	}
+	b.bucketCount, b.hasFixedSeries = 0, true
+	return add()
+}
+
+func (b *timelineBuilder) addActivity(ctx context.Context, shard *history.Shard, query history.ActivityQuery) error {
+	start := query.StartSecond * int64(time.Second)
 	return shard.SumActivity(ctx, query, func(activity *vaultpb.Activity) {
 		if operation := logentry.FormatOperation(activity.GetOperation()); cmp.Or(b.request.GetOperation(), operation) == operation {
 			b.addBucket(seriesKey{activity.GetPrincipal(), operation}, &vaultv1.TimelineBucket{
@@ -134,8 +159,8 @@ func (b *timelineBuilder) addTimeline(part *vaultv1.Timeline) {
 
 // addBucket takes ownership of added.
 func (b *timelineBuilder) addBucket(key seriesKey, added *vaultv1.TimelineBucket) {
-	if b.series[key][added.GetIndex()] == nil && b.bucketCount >= maxTimelineBuckets {
-		key.principal = otherPrincipals
+	if b.hasFixedSeries && b.series[key] == nil {
+		key.principal = anomaly.OtherPrincipals
 	}
 	if bucket := b.series[key][added.GetIndex()]; bucket != nil {
 		bucket.OperationCount += added.GetOperationCount()
@@ -146,13 +171,55 @@ func (b *timelineBuilder) addBucket(key seriesKey, added *vaultv1.TimelineBucket
 		b.series[key] = map[uint32]*vaultv1.TimelineBucket{}
 	}
 	b.series[key][added.GetIndex()] = added
-	b.bucketCount++
+	if key.principal == anomaly.OtherPrincipals {
+		return
+	} else if b.bucketCount++; b.bucketCount > maxTimelineBuckets {
+		b.mergeSmallestSeries()
+	}
+}
+
+// mergeSmallestSeries keeps the series with the highest peaks, and adds the rest to anomaly.OtherPrincipals. Short and long series
+// have separate budgets, so that steady writers do not displace a burst that is spread over many shards.
+func (b *timelineBuilder) mergeSmallestSeries() {
+	type seriesSize struct {
+		key         seriesKey
+		peak, total uint64
+	}
+	sizes := make([]seriesSize, 0, len(b.series))
+	for key, buckets := range b.series {
+		size := seriesSize{key: key}
+		for _, bucket := range buckets {
+			size.peak, size.total = max(size.peak, bucket.GetOperationCount()), size.total+bucket.GetOperationCount()
+		}
+		if key.principal != anomaly.OtherPrincipals {
+			sizes = append(sizes, size)
+		}
+	}
+	slices.SortFunc(sizes, func(left, right seriesSize) int {
+		return cmp.Or(cmp.Compare(right.peak, left.peak), cmp.Compare(right.total, left.total), cmp.Compare(left.key.principal, right.key.principal))
+	})
+	keptCountsByShortness := map[bool]int{}
+	for _, size := range sizes {
+		buckets := b.series[size.key]
+		if isShort := len(buckets) <= maxShortSeriesBuckets; keptCountsByShortness[isShort]+len(buckets) <= maxKeptBuckets {
+			keptCountsByShortness[isShort] += len(buckets)
+			continue
+		}
+		delete(b.series, size.key)
+		b.bucketCount, b.hasMergedSeries = b.bucketCount-len(buckets), true
+		for _, bucket := range buckets {
+			b.addBucket(seriesKey{anomaly.OtherPrincipals, size.key.operation}, bucket)
+		}
+	}
 }
 
 func (b *timelineBuilder) build() *vaultv1.Timeline {
 	for _, key := range slices.SortedFunc(maps.Keys(b.series), func(left, right seriesKey) int {
 		return cmp.Or(cmp.Compare(left.principal, right.principal), cmp.Compare(left.operation, right.operation))
 	}) {
+		if len(b.series[key]) == 0 {
+			continue
+		}
 		b.timeline.Series = append(b.timeline.Series, &vaultv1.TimelineSeries{
 			Principal: key.principal, Operation: key.operation,
 			Buckets: slices.SortedFunc(maps.Values(b.series[key]), func(left, right *vaultv1.TimelineBucket) int {

@@ -185,3 +185,39 @@ func TestTracerFindsAUseThatPrecedesItsCredentialsIssuance(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []*vaultv1.Event{source.events[0][0], source.events[1][0], source.events[1][1]}, found.Issuances)
 }
+
+// newLaggingSource returns a copy that archives one nanosecond in every 100 ms.
+func newLaggingSource() Source {
+	c := newFakeCopy()
+	return func(ctx context.Context, request *vaultv1.ListEventsRequest) (*vaultv1.EventPage, error) {
+		time.Sleep(100 * time.Millisecond)
+		start := max(request.GetStartTime(), 1)
+		page, err := c.listEvents(ctx, &vaultv1.ListEventsRequest{Shard: request.GetShard(), StartTime: start, EndTime: start})
+		page.EndsAtLaggingHead = true
+		return page, err
+	}
+}
+
+func TestFeedLeavesALaggingCopyThatAdvances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent := func(ctx context.Context, _ *vaultv1.ListEventsRequest) (*vaultv1.EventPage, error) {
+			<-ctx.Done()
+			return nil, status.Error(codes.Canceled, "silent")
+		}
+		// The current copy answers later than the lagging one.
+		c := newFakeCopy()
+		current := func(ctx context.Context, request *vaultv1.ListEventsRequest) (*vaultv1.EventPage, error) {
+			time.Sleep(200 * time.Millisecond)
+			return c.listEvents(ctx, request)
+		}
+		start := time.Now()
+		items, err := readAll(t, Cursor{}, lastTestTime, newLaggingSource(), silent, current)
+		require.NoError(t, err)
+		require.Equal(t, listExpectedPositions(), listPositions(items))
+		require.Less(t, time.Since(start), 10*time.Second, "the lagging copy alone takes 20 s of virtual time")
+
+		items, err = readAll(t, Cursor{}, lastTestTime, newLaggingSource(), silent)
+		require.NoError(t, err)
+		require.Equal(t, listExpectedPositions(), listPositions(items))
+	})
+}

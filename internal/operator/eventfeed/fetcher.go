@@ -2,6 +2,7 @@ package eventfeed
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
-const retryInterval = 200 * time.Millisecond
+const (
+	retryInterval = 200 * time.Millisecond
+	// otherCopiesTimeout exceeds the time that a healthy copy spends on a page.
+	otherCopiesTimeout = 2500 * time.Millisecond
+)
 
 // permanentCodes are the errors that no retry ends.
 var permanentCodes = []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented}
@@ -22,10 +27,12 @@ var permanentCodes = []codes.Code{codes.InvalidArgument, codes.PermissionDenied,
 type shardFetcher struct {
 	sources     []Source
 	sourceIndex int
-	query       Query
-	shard       uint32
-	nextTime    int64
-	pages       chan<- shardPage
+	// isSourceLagging is EventPage.EndsAtLaggingHead of the last page.
+	isSourceLagging bool
+	query           Query
+	shard           uint32
+	nextTime        int64
+	pages           chan<- shardPage
 }
 
 func (f *shardFetcher) run(ctx context.Context) {
@@ -72,23 +79,80 @@ func (f *shardFetcher) rankPage(page *vaultv1.EventPage) int {
 	}
 }
 
+// answer is one copy's result for a position.
+type answer struct {
+	sourceIndex int
+	page        *vaultv1.EventPage
+	err         error
+}
+
 // fetchBestPage returns an error only if no copy has answered.
 func (f *shardFetcher) fetchBestPage(ctx context.Context) (best *vaultv1.EventPage, err error) {
 	request := &vaultv1.ListEventsRequest{Shard: f.shard, Filter: f.query.Filter, StartTime: f.nextTime, EndTime: f.query.EndTime}
-	for offset, first := 0, f.sourceIndex; offset < len(f.sources) && f.rankPage(best) < rankEntries; offset++ {
-		index := (first + offset) % len(f.sources)
-		page, sourceErr := f.sources[index](ctx, request)
-		// Of two gaps, the shorter one ends at entries that the other copy lacks.
-		if rank := f.rankPage(page); sourceErr != nil {
-			err = selectError(err, sourceErr)
-		} else if rank > f.rankPage(best) || rank == f.rankPage(best) && page.GetThroughTime() < best.GetThroughTime() {
-			best, f.sourceIndex = page, index
+	askCopies := f.askCopiesInOrder
+	if f.isSourceLagging {
+		askCopies = f.askCopiesConcurrently
+	}
+	for result := range askCopies(ctx, request) {
+		if result.err != nil {
+			err = selectError(err, result.err)
+		} else if f.isBetterPage(result.page, best) {
+			best, f.sourceIndex = result.page, result.sourceIndex
 		}
 	}
 	if best != nil {
 		return best, nil
 	}
 	return nil, err
+}
+
+func (f *shardFetcher) isBetterPage(page, best *vaultv1.EventPage) bool {
+	switch rank := f.rankPage(page); {
+	case rank != f.rankPage(best):
+		return rank > f.rankPage(best)
+	case rank != rankEntries:
+		// Of two gaps, the shorter one ends at entries that the other copy lacks.
+		return page.GetThroughTime() < best.GetThroughTime()
+	default:
+		return !page.GetEndsAtLaggingHead() || page.GetThroughTime() > best.GetThroughTime()
+	}
+}
+
+// askCopiesInOrder starts with the current copy, and ends with the first that has entries.
+func (f *shardFetcher) askCopiesInOrder(ctx context.Context, request *vaultv1.ListEventsRequest) iter.Seq[answer] {
+	first := f.sourceIndex
+	return func(yield func(answer) bool) {
+		for offset := range f.sources {
+			index := (first + offset) % len(f.sources)
+			if page, err := f.sources[index](ctx, request); !yield(answer{index, page, err}) || err == nil && f.rankPage(page) == rankEntries {
+				return
+			}
+		}
+	}
+}
+
+// askCopiesConcurrently ends with the first page of entries that does not end at a lagging head, or otherCopiesTimeout after one that does.
+func (f *shardFetcher) askCopiesConcurrently(ctx context.Context, request *vaultv1.ListEventsRequest) iter.Seq[answer] {
+	return func(yield func(answer) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan answer, len(f.sources))
+		for index, source := range f.sources {
+			go func() {
+				page, err := source(ctx, request)
+				results <- answer{index, page, err}
+			}()
+		}
+		for range f.sources {
+			result := <-results
+			hasEntries := result.err == nil && f.rankPage(result.page) == rankEntries
+			if !yield(result) || hasEntries && !result.page.GetEndsAtLaggingHead() {
+				return
+			} else if hasEntries {
+				time.AfterFunc(otherCopiesTimeout, cancel)
+			}
+		}
+	}
 }
 
 // selectError prefers an error that a retry may end.
@@ -124,7 +188,7 @@ func (f *shardFetcher) sendPage(ctx context.Context, page *vaultv1.EventPage, ca
 	for _, event := range page.GetEvents() {
 		converted.items = append(converted.items, Item{Event: event, commitTime: event.GetCommitTime()})
 	}
-	f.nextTime = page.GetThroughTime() + 1
+	f.nextTime, f.isSourceLagging = page.GetThroughTime()+1, page.GetEndsAtLaggingHead()
 	f.send(ctx, converted)
 }
 

@@ -10,6 +10,9 @@ import (
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 )
 
+// OtherPrincipals names the sum of the series beyond a timeline's limit. It is no principal, so it is never anomalous.
+const OtherPrincipals = "(others)"
+
 // A bucket is anomalous if its count is at least burstFactor times the baseline, plus minimumExcess.
 const (
 	burstFactor   = 4
@@ -42,7 +45,7 @@ type Anomaly struct {
 func Find(series []*vaultv1.TimelineSeries, firstIndex, lastIndex uint32) []Anomaly {
 	var anomalies []Anomaly
 	for _, each := range series {
-		if found, isAnomalous := findBurst(each, int(lastIndex-firstIndex)+1); isAnomalous && weights[each.GetOperation()] > 0 {
+		if found, isAnomalous := findBurst(each, int(lastIndex-firstIndex)+1); isAnomalous && weights[each.GetOperation()] > 0 && each.GetPrincipal() != OtherPrincipals {
 			anomalies = append(anomalies, found)
 		}
 	}
