@@ -41,16 +41,17 @@ the two it can do that authority's part. Open the URL that it prints: its key is
 }
 
 func runConsole(ctx context.Context, app *application, address string) error {
+	profiles := console.Profiles{Live: app.getProfilePath() != "", Vault: cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""}
 	if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
 		return newUsageError("--listen=%q, expected a loopback IP address and a port, as in 127.0.0.1:7420", address)
-	} else if cmp.Or(app.getProfilePath(), app.vaultConfigPath, os.Getenv(vaultProfileVariable)) == "" {
+	} else if !profiles.Live && !profiles.Vault {
 		return newUsageError("no profile: pass --config FILE or --vault-config FILE, or set %s or %s", profileVariable, vaultProfileVariable)
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
-	options := console.Options{Address: listener.Addr().String(), Key: rand.Text(), RunCommand: app.runConsoleCommand}
+	options := console.Options{Address: listener.Addr().String(), Key: rand.Text(), RunCommand: app.runConsoleCommand, Profiles: profiles}
 	server := &http.Server{Handler: console.NewHandler(options), ReadHeaderTimeout: consoleHeaderTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	// A browser sends no fragment, so the key reaches no log.

@@ -43,12 +43,16 @@ func findEarlierWrites(ctx context.Context, source, allCopies *vaultClient, spec
 			}
 		}
 	}
-	output := &earlierWritesOutput{SearchedSince: convertTimestamp(result.value.GetSearchedSince())}
-	output.Series = convertAll(result.value.GetSeries(), func(series *vaultv1.EarlierWriteSeries) earlierSeriesOutput {
+	return newEarlierWritesOutput(result.value, result.err)
+}
+
+func newEarlierWritesOutput(found *vaultv1.EarlierWrites, err error) *earlierWritesOutput {
+	output := &earlierWritesOutput{SearchedSince: convertTimestamp(found.GetSearchedSince())}
+	output.Series = convertAll(found.GetSeries(), func(series *vaultv1.EarlierWriteSeries) earlierSeriesOutput {
 		return earlierSeriesOutput{series.GetPrincipal(), series.GetOperation(), series.GetCount(), convertTimestamp(series.GetFirstCommitTime())}
 	})
-	if result.err != nil {
-		output.Error = result.err.Error()
+	if err != nil {
+		output.Error = err.Error()
 	} else if len(output.Series) > 0 {
 		output.UndoTime = timestamp(time.Time(output.Series[0].FirstCommitTime).Add(-time.Nanosecond))
 	}

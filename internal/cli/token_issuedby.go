@@ -28,16 +28,19 @@ type issuerFlags struct {
 
 // issuerRevocationOutput is the JSON result of token revoke --issued-by. It omits the tokens that have expired.
 type issuerRevocationOutput struct {
-	Principal    string              `json:"principal"`
-	Since        timestamp           `json:"since"`
-	DryRun       bool                `json:"dry_run"`
-	TokenCount   int                 `json:"token_count"`
-	RevokedCount int                 `json:"revoked_count"`
-	Tokens       []issuedTokenOutput `json:"tokens"`
-	Gaps         []eventGap          `json:"gaps"`
-	CommitTime   timestamp           `json:"commit_time"`
+	Principal        string              `json:"principal"`
+	PrincipalAccount string              `json:"principal_account,omitempty"`
+	Since            timestamp           `json:"since"`
+	DryRun           bool                `json:"dry_run"`
+	TokenCount       int                 `json:"token_count"`
+	RevokedCount     int                 `json:"revoked_count"`
+	Tokens           []issuedTokenOutput `json:"tokens"`
+	Gaps             []eventGap          `json:"gaps"`
+	CommitTime       timestamp           `json:"commit_time"`
 	// MatchedNothing is set if the principal has issued no unexpired token since then.
 	MatchedNothing bool `json:"matched_nothing,omitempty"`
+	// EarlierWrites has the principal's issuances before Since. Only a dry run searches for them.
+	EarlierWrites *earlierWritesOutput `json:"earlier_writes,omitempty"`
 }
 
 type issuedTokenOutput struct {
@@ -83,11 +86,33 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 			return err
 		} else if err := r.reportEmptyResult(ctx); err != nil {
 			return err
-		} else if err := app.printResult(r.output, r.output.printText); err != nil || len(r.output.Gaps) == 0 {
+		}
+		r.describePrincipal(ctx)
+		if err := app.printResult(r.output, r.output.printText); err != nil || len(r.output.Gaps) == 0 {
 			return err
 		}
 		return withExitCode(exitUnavailable, errors.New("the vault lacks part of the interval, so the principal may have issued further tokens; see 'tessaly vault status'"))
 	})
+}
+
+// describePrincipal adds to a dry run what shows whether the operator has selected the intended principal and time.
+func (r *issuerRevocation) describePrincipal(ctx context.Context) {
+	if !r.flags.isDryRun {
+		return
+	}
+	accounts := newPrincipalAccounts(r.vault, r.app.timeout)
+	accounts.load(ctx, []string{r.flags.principal})
+	r.output.PrincipalAccount = accounts.get(r.flags.principal)
+	since := time.Time(r.output.Since)
+	before := client.Restore{TargetTime: since.Add(-time.Nanosecond), ChangedBy: r.flags.principal}
+	found, err := callFirstCopy(ctx, r.vault, r.app.timeout,
+		bindRestoreMethod(vaultv1.RestoreServiceClient.FindEarlierWrites, &vaultv1.FindEarlierWritesRequest{Specification: before.BuildSpecification()}))
+	if found != nil {
+		found.Series = slices.DeleteFunc(found.GetSeries(), func(series *vaultv1.EarlierWriteSeries) bool {
+			return !eventfeed.IsIssuingOperation(series.GetOperation()) || !series.GetFirstCommitTime().AsTime().Before(since)
+		})
+	}
+	r.output.EarlierWrites = newEarlierWritesOutput(found, err)
 }
 
 // reportEmptyResult sets MatchedNothing, and fails if the principal is the cause.
@@ -213,7 +238,8 @@ func (o issuerRevocationOutput) printText(output io.Writer) {
 	if o.MatchedNothing {
 		_, _ = fmt.Fprintln(output, "Nothing matched: the principal has issued no unexpired token since that time.")
 	}
-	printFields(output, field{"issued by", o.Principal}, field{"since", o.Since.String()}, field{"commit_time", o.CommitTime.String()})
+	printFields(output, field{"issued by", accountsByPrincipal{o.Principal: o.PrincipalAccount}.describe(o.Principal)}, field{"since", o.Since.String()}, field{"commit_time", o.CommitTime.String()})
+	o.EarlierWrites.printText(output, nil, func(since timestamp) string { return "--since " + since.String() })
 	printRestoreList(output, []string{"SHARD WITH A GAP", "REASON", "START", "END"}, 0, convertAll(o.Gaps, func(gap eventGap) []string {
 		return []string{fmt.Sprint(gap.Shard), gap.Reason, gap.Start.String(), gap.End.String()}
 	}))

@@ -27,13 +27,13 @@ var actions = map[string]action{
 	"vault-status":    {command: "vault status"},
 	"timeline":        {command: "vault timeline", parameters: "last to prefix"},
 	"events":          {command: "vault events --limit=200", parameters: "from cursor principal prefix"},
-	"plan":            {command: "restore plan", parameters: "all prefix start end to changed-by block", writesDiff: true},
+	"plan":            {command: "restore plan", parameters: "all prefix to changed-by block job", writesDiff: true},
 	"open-restore":    {command: "restore open --yes", parameters: "all prefix to changed-by block"},
-	"approve-restore": {command: "restore approve", parameters: argumentParameter},
+	"approve-restore": {command: "restore approve", parameters: argumentParameter + " accept-reinstated-writes"},
 	"get-restore":     {command: "restore status", parameters: argumentParameter},
 	"cancel-restore":  {command: "restore cancel", parameters: argumentParameter},
-	"list-accounts":   {command: "account list --limit=200", parameters: "prefix"},
-	"list-tokens":     {command: "token list --limit=200", parameters: "all prefix scope expires-within unused-for"},
+	"list-accounts":   {command: "account list", parameters: "limit prefix"},
+	"list-tokens":     {command: "token list", parameters: "limit all prefix scope expires-within unused-for"},
 	"revoke":          {command: "token revoke --yes", parameters: argumentParameter + " issued-by since dry-run"},
 }
 
@@ -87,7 +87,7 @@ func (a action) run(ctx context.Context, runCommand CommandFunc, parameters map[
 // maxDiffBytes bounds the diff that the page gets.
 const maxDiffBytes = 64 << 20
 
-// readDiff keeps only whole lines. The page compares their count with the plan's.
+// readDiff keeps only whole lines.
 func (r *actionResult) readDiff(path string) error {
 	file, err := os.Open(path)
 	if err != nil {

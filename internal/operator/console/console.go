@@ -27,6 +27,13 @@ type Options struct {
 	// Key is the bearer token of every action.
 	Key        string
 	RunCommand CommandFunc
+	Profiles   Profiles
+}
+
+// Profiles says which authorities the commands have, so that the page offers only their actions.
+type Profiles struct {
+	Live  bool `json:"live"`
+	Vault bool `json:"vault"`
 }
 
 // NewHandler returns the handler of the page and its actions.
@@ -34,7 +41,8 @@ func NewHandler(options Options) http.Handler {
 	files, _ := fs.Sub(staticFiles, "static") // The name is valid.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	mux.HandleFunc("POST /api/{action}", options.serveAction)
+	mux.HandleFunc("POST /api/{action}", options.requireKey(options.serveAction))
+	mux.HandleFunc("POST /api/profiles", options.requireKey(func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, options.Profiles) }))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
@@ -50,11 +58,17 @@ func NewHandler(options Options) http.Handler {
 	})
 }
 
-func (o Options) serveAction(response http.ResponseWriter, request *http.Request) {
-	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+o.Key)) != 1 {
-		http.Error(response, "the key is missing or wrong; open the URL that 'tessaly console' has printed", http.StatusUnauthorized)
-		return
+func (o Options) requireKey(next http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+o.Key)) != 1 {
+			http.Error(response, "the key is missing or wrong; open the URL that 'tessaly console' has printed", http.StatusUnauthorized)
+			return
+		}
+		next(response, request)
 	}
+}
+
+func (o Options) serveAction(response http.ResponseWriter, request *http.Request) {
 	selected, found := actions[request.PathValue("action")]
 	if !found {
 		http.NotFound(response, request)
@@ -70,6 +84,10 @@ func (o Options) serveAction(response http.ResponseWriter, request *http.Request
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
 	}
+	writeJSON(response, result)
+}
+
+func writeJSON(response http.ResponseWriter, document any) {
 	response.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(response).Encode(result) // The browser may have gone.
+	_ = json.NewEncoder(response).Encode(document) // The browser may have gone.
 }

@@ -22,6 +22,7 @@ func TestOnlyThePageWithTheKeyRunsAListedCommand(t *testing.T) {
 		expectedStatus                  int
 	}{
 		{address, "", "", "revoke", "{}", http.StatusUnauthorized},
+		{address, "", "", "profiles", "{}", http.StatusUnauthorized},
 		{address, "", "other", "revoke", "{}", http.StatusUnauthorized},
 		{"rebound.example:7000", "", "key", "revoke", "{}", http.StatusForbidden},
 		{address, "http://127.0.0.1:7001", "key", "revoke", "{}", http.StatusForbidden},

@@ -21,6 +21,9 @@ var issuingOperations = []string{
 	logentry.FormatOperation(logentry.OperationType_OPERATION_TYPE_ISSUE_TOKEN), logentry.FormatOperation(logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN),
 }
 
+// IsIssuingOperation reports whether an event's operation creates a token.
+func IsIssuingOperation(operation string) bool { return slices.Contains(issuingOperations, operation) }
+
 // IssuanceTracer finds the tokens that a principal issued, those that replaced them in anyone's rotation, and those that were
 // issued with any of these as the credential. Its zero value needs only Principal.
 type IssuanceTracer struct {

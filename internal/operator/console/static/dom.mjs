@@ -65,25 +65,73 @@ export function getInput(formID, name) {
   return /** @type {HTMLInputElement} */ (getElement(formID).querySelector(`[name="${name}"]`));
 }
 
-/** @type {Map<string, symbol>} */
+/**
+ * @param {Error} error
+ * @returns {HTMLElement}
+ */
+export function createError(error) {
+  return createElement('p', 'bad', error.message);
+}
+
+/** @type {Map<string, AbortController>} */
 const latestRenders = new Map();
 
 /**
- * Replaces an element's content with the result of build, or with its error. The result of an earlier call is dropped.
+ * Replaces an element's content at once, and drops the result of any earlier render. The signal aborts at the next replacement.
  * @param {string} id
- * @param {() => Promise<Content[]>} build
+ * @param {Content[]} content
+ * @returns {AbortSignal}
+ */
+export function replaceContent(id, ...content) {
+  const controller = new AbortController();
+  latestRenders.get(id)?.abort();
+  latestRenders.set(id, controller);
+  Object.assign(getElement(id), { ariaBusy: 'false' }).replaceChildren(...content);
+  return controller.signal;
+}
+
+/**
+ * Replaces an element's content with the result of build, or with its error. The old content goes first, so that none of its
+ * buttons stays under a new request.
+ * @param {string} id
+ * @param {(signal: AbortSignal) => Promise<Content[]>} build
  * @returns {Promise<void>}
  */
 export async function render(id, build) {
   const element = getElement(id);
-  const call = Symbol(id);
-  latestRenders.set(id, call);
+  const signal = replaceContent(id, createElement('p', 'hint', 'Loading…'));
   element.ariaBusy = 'true';
-  const content = await build().catch((/** @type {Error} */ error) => [createElement('p', 'bad', error.message)]);
-  if (latestRenders.get(id) === call) {
+  const content = await build(signal).catch((error) => [createError(error)]);
+  if (!signal.aborted) {
     element.replaceChildren(...content);
     element.ariaBusy = 'false';
   }
+}
+
+/**
+ * Calls poll after each interval until it returns false or signal aborts.
+ * @param {number} intervalMilliseconds
+ * @param {() => Promise<boolean>} poll
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<void>}
+ */
+export async function repeatPoll(intervalMilliseconds, poll, signal) {
+  while (!signal?.aborted && (await poll())) {
+    await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
+  }
+}
+
+/**
+ * Sets a form's fields, and notifies the form as if the operator had typed them.
+ * @param {string} formID
+ * @param {Record<string, string>} values
+ * @returns {HTMLFormElement}
+ */
+export function fillForm(formID, values) {
+  const form = /** @type {HTMLFormElement} */ (getElement(formID));
+  Object.entries(values).forEach(([name, value]) => (getInput(formID, name).value = value));
+  form.dispatchEvent(new Event('input'));
+  return form;
 }
 
 /**
@@ -109,4 +157,13 @@ export function handleForm(id, onSubmit) {
  */
 export function describePrincipal(principal, account) {
   return account ? `${principal} (${account})` : principal;
+}
+
+/**
+ * Returns a UTC time of the JSON results without its fraction.
+ * @param {string} time
+ * @returns {string}
+ */
+export function formatSecond(time) {
+  return `${time.slice(0, 19)}Z`;
 }

@@ -1,60 +1,83 @@
 // Shows the status of the cluster and the vault.
 
-import { getDocument } from './api.mjs';
-import { createTable, getElement, render } from './dom.mjs';
+import { getStatusDocument, profiles } from './api.mjs';
+import { createElement, createError, createTable, formatSecond, getElement, repeatPoll, replaceContent } from './dom.mjs';
 
 /** @typedef {{name: string, zone: string, roles: string[] | null, version: string, problems: string[] | null}} NodeStatus */
-/** @typedef {{copy: string, error?: string, lag_seconds: number | null, gaps: object[] | null, alarms: {message: string}[] | null}} CopyStatus */
+/** @typedef {{reason: string, permanent: boolean}} Gap */
+/** @typedef {{copy: string, error?: string, lag_seconds: number | null, gaps: Gap[] | null, alarms: {message: string}[] | null}} CopyStatus */
+/** @typedef {{summary: string, isHealthy: boolean, table: HTMLElement}} Health */
+
+const pollIntervalMilliseconds = 5000;
 
 /**
- * @param {string} id
- * @param {string} text
- * @param {boolean} isHealthy
- * @returns {void}
+ * @param {string[]} problems
+ * @returns {HTMLElement}
  */
-function setSummary(id, text, isHealthy) {
-  Object.assign(getElement(`${id}-summary`), { textContent: text, className: isHealthy ? 'good' : 'bad' });
+function createProblemList(problems) {
+  return createElement('p', 'problems', [...new Set(problems)].join('\n'));
 }
 
-/**
- * @template Status
- * @param {string} id
- * @param {string} label
- * @returns {Promise<Status>}
- */
-function getStatus(id, label) {
-  return /** @type {Promise<Status>} */ (getDocument(`${id}-status`)).catch((error) => {
-    setSummary(id, `${label}: no status`, false);
-    throw error;
-  });
-}
-
-/** @returns {Promise<HTMLElement[]>} */
-async function buildClusterStatus() {
+/** @returns {Promise<Health>} */
+async function getClusterHealth() {
   /** @type {{healthy: boolean, nodes: NodeStatus[]}} */
-  const status = await getStatus('cluster', 'Cluster');
-  setSummary('cluster', `Cluster: ${status.healthy ? 'healthy' : 'not healthy'}, ${status.nodes.length} nodes`, status.healthy);
-  const rows = status.nodes.map((node) => [node.name, node.zone, node.roles?.join(' ') ?? '', node.version, node.problems?.join('; ') ?? '']);
-  return [createTable(['Node', 'Zone', 'Roles', 'Version', 'Problems'], rows)];
+  const { healthy: isHealthy, nodes } = await getStatusDocument('cluster-status');
+  const rows = nodes.map((node) => [node.name, node.zone, node.roles?.join(' ') ?? '', node.version, createProblemList(node.problems ?? [])]);
+  return { summary: `${isHealthy ? 'healthy' : 'not healthy'}, ${nodes.length} nodes`, isHealthy, table: createTable(['Node', 'Zone', 'Roles', 'Version', 'Problems'], rows) };
 }
 
-/** @returns {Promise<HTMLElement[]>} */
-async function buildVaultStatus() {
+/**
+ * A permanent gap is no problem of the copy: nothing repairs it, and it would hide every later fault.
+ * @param {CopyStatus} copy
+ * @returns {string[]}
+ */
+function listCopyProblems(copy) {
+  const openGaps = (copy.gaps ?? []).filter((gap) => !gap.permanent);
+  return [...(copy.error ? [copy.error] : []), ...(copy.alarms ?? []).map((alarm) => alarm.message), ...openGaps.map((gap) => `open gap: ${gap.reason}`)];
+}
+
+/** @returns {Promise<Health>} */
+async function getVaultHealth() {
   /** @type {{copies: CopyStatus[]}} */
-  const { copies } = await getStatus('vault', 'Vault');
-  const completeCount = copies.filter((copy) => !copy.error && !copy.gaps?.length && !copy.alarms?.length).length;
-  setSummary('vault', `Vault: ${completeCount} of ${copies.length} copies healthy`, completeCount === copies.length);
+  const { copies } = await getStatusDocument('vault-status');
+  const healthyCount = copies.filter((copy) => listCopyProblems(copy).length === 0).length;
+  const permanentReasons = new Set(copies.flatMap((copy) => copy.gaps ?? []).flatMap((gap) => (gap.permanent ? [gap.reason] : [])));
   const rows = copies.map((copy) => [
     copy.copy,
     copy.lag_seconds === null ? '' : `${copy.lag_seconds.toFixed(1)} s`,
     String(copy.gaps?.length ?? 0),
-    copy.error ?? copy.alarms?.map((alarm) => alarm.message).join('; ') ?? '',
+    createProblemList(listCopyProblems(copy)),
   ]);
-  return [createTable(['Copy', 'Lag', 'Gaps', 'Problems'], rows)];
+  return {
+    summary: `${healthyCount} of ${copies.length} copies healthy${permanentReasons.size > 0 ? `, with permanent gaps (${[...permanentReasons].join(', ')})` : ''}`,
+    isHealthy: healthyCount === copies.length,
+    table: createTable(['Copy', 'Lag', 'Gaps', 'Problems'], rows),
+  };
 }
 
-/** @returns {Promise<void>} */
-export async function followHealth() {
-  await Promise.all([render('cluster', buildClusterStatus), render('vault', buildVaultStatus)]);
-  setTimeout(followHealth, 5000);
+/**
+ * @param {string} id
+ * @param {string} label
+ * @param {(() => Promise<Health>) | false} getHealth is false without the profile.
+ * @returns {void}
+ */
+function followSection(id, label, getHealth) {
+  /** @type {(text: string, className: string) => HTMLElement} */
+  const setSummary = (text, className) => Object.assign(getElement(`${id}-summary`), { textContent: `${label}: ${text}`, className });
+  if (!getHealth) {
+    setSummary('no profile', 'hint');
+    return;
+  }
+  repeatPoll(pollIntervalMilliseconds, async () => {
+    const health = await getHealth().catch((error) => ({ summary: 'no status', isHealthy: false, table: createError(error) }));
+    setSummary(health.summary, health.isHealthy ? 'good' : 'bad');
+    replaceContent(id, health.table, createElement('p', 'hint', `Checked at ${formatSecond(new Date().toISOString())}.`));
+    return true;
+  });
+}
+
+/** @returns {void} */
+export function followHealth() {
+  followSection('cluster', 'Cluster', profiles.live && getClusterHealth);
+  followSection('vault', 'Vault', profiles.vault && getVaultHealth);
 }

@@ -1,38 +1,61 @@
-// Connects the page's forms to its sections.
+// Connects the page's forms to its sections. A result with an action disappears as soon as its form changes.
 
-import { getInput, handleForm, render } from './dom.mjs';
+import { profiles } from './api.mjs';
+import { createElement, fillForm, getElement, getInput, handleForm, render, replaceContent } from './dom.mjs';
 import { followHealth } from './health.mjs';
-import { buildAccounts, buildEvents, buildRevocationPreview, buildTokens } from './records.mjs';
-import { buildJobReview, buildPlan } from './restore.mjs';
+import { buildAccounts, buildEvents, buildTokens } from './records.mjs';
+import { discardPlan, discardRestore, followOpenJobs, showJob, showPlan } from './restore.mjs';
+import { buildRevocationPreview } from './revocation.mjs';
 import { buildTimeline } from './timeline.mjs';
 
 /**
- * Fills the other forms. The restore collects every selected principal, and keeps the earliest time.
- * @param {string} principal
- * @param {string} time
+ * Fills the other forms. If extendsSelection, the restore keeps its other principals, and the earlier of the two times.
+ * @type {import('./timeline.mjs').SelectHandler}
+ */
+function selectWrites(principal, time, extendsSelection) {
+  fillForm('revoke-form', { 'issued-by': principal, since: time });
+  const others = getInput('plan-form', 'principals').value.split(/\s+/).filter((other) => extendsSelection && other !== '' && other !== principal);
+  const target = getInput('plan-form', 'to').value;
+  const keepsTarget = others.length > 0 && (Date.parse(target) - Date.parse(time) || target.localeCompare(time)) <= 0;
+  fillForm('plan-form', { principals: [...others, principal].join(' '), to: keepsTarget ? target : time });
+  fillForm('events-form', { principal, from: time }).requestSubmit();
+}
+
+/**
+ * @param {string} formID
+ * @param {string} resultID
+ * @param {string} requirement
  * @returns {void}
  */
-function selectWrites(principal, time) {
-  getInput('events-form', 'principal').value = getInput('revoke-form', 'issued-by').value = principal;
-  getInput('events-form', 'from').value = getInput('revoke-form', 'since').value = time;
-  const [principals, target] = [getInput('plan-form', 'principals'), getInput('plan-form', 'to')];
-  const others = principals.value.split(/\s+/).filter((other) => other !== '' && other !== principal);
-  if (others.length === 0 || !(Date.parse(target.value) <= Date.parse(time))) {
-    target.value = time;
-  }
-  principals.value = [...others, principal].join(' ');
-  eventsForm.requestSubmit();
+function disableForm(formID, resultID, requirement) {
+  getElement(formID).hidden = true;
+  replaceContent(resultID, createElement('p', 'hint', `This needs ${requirement}.`));
 }
 
 const timelineForm = handleForm('timeline-form', (parameters) => render('timeline', () => buildTimeline(parameters, selectWrites)));
-const eventsForm = handleForm('events-form', (parameters) => render('events', () => buildEvents(parameters)));
-handleForm('revoke-form', (parameters) => render('revocation', () => buildRevocationPreview(parameters)));
+handleForm('events-form', (parameters) => render('events', () => buildEvents(parameters)));
+const revokeForm = handleForm('revoke-form', (parameters) => render('revocation', () => buildRevocationPreview(parameters)));
 handleForm('plan-form', ({ to, prefix, principals }) => {
   const named = principals?.[0].split(/\s+/) ?? [];
-  render('plan', () => buildPlan({ to, ...(prefix ? { prefix } : { all: ['true'] }), 'changed-by': named, block: named }));
-});
-handleForm('job-form', (parameters) => render('plan', () => buildJobReview(parameters)));
+  showPlan({ to, ...(prefix ? { prefix } : { all: ['true'] }), 'changed-by': named, block: named });
+}).addEventListener('input', discardPlan);
+handleForm('job-form', ({ argument }) => showJob('get-restore', { argument })).addEventListener('input', discardRestore);
 handleForm('search-form', (parameters, kind) => render('search', () => (kind === 'accounts' ? buildAccounts : buildTokens)(parameters)));
 
 followHealth();
-timelineForm.requestSubmit();
+if (profiles.vault) {
+  timelineForm.requestSubmit();
+} else {
+  disableForm('timeline-form', 'timeline', "the vault operator's profile");
+  disableForm('events-form', 'events', "the vault operator's profile");
+}
+if (profiles.live) {
+  followOpenJobs();
+} else {
+  disableForm('search-form', 'search', "the live operator's profile");
+}
+if (profiles.live && profiles.vault) {
+  revokeForm.addEventListener('input', () => replaceContent('revocation'));
+} else {
+  disableForm('revoke-form', 'revocation', 'both profiles');
+}

@@ -1,7 +1,7 @@
-// Lists events, accounts and tokens, and revokes a principal's tokens.
+// Lists events, accounts and tokens.
 
 import { callAction, getDocument } from './api.mjs';
-import { createButton, createElement, createTable, describePrincipal, render } from './dom.mjs';
+import { createButton, createElement, createTable, describePrincipal, formatSecond, render } from './dom.mjs';
 
 /** @typedef {import('./api.mjs').Parameters} Parameters */
 /**
@@ -10,9 +10,8 @@ import { createButton, createElement, createTable, describePrincipal, render } f
  *   gap?: {shard: number, reason: string}}} WriteEvent
  */
 /** @typedef {{token_id: string, account: string, state: string, scopes: string[], expire_time: string, last_use: string, last_used_time: string | null}} Token */
-/** @typedef {{token_count: number, revoked_count: number, tokens: {token_id: string, account: string, issue_time: string}[]}} Revocation */
 
-// The actions return at most this many records.
+// The events of one page, and the records of a search's first result.
 const pageSize = 200;
 
 /**
@@ -51,70 +50,48 @@ export async function buildEvents(parameters) {
 
 /**
  * @param {number} count
- * @returns {HTMLElement}
+ * @param {number} limit
+ * @param {(limit: number) => Promise<HTMLElement[]>} build
+ * @returns {HTMLElement[]}
  */
-function createLimitNote(count) {
-  return createElement('p', 'hint', count >= pageSize ? `Only the first ${pageSize} are shown.` : '');
+function buildLimitControls(count, limit, build) {
+  return count < limit ? [] : [createElement('p', 'hint', `Only the first ${limit} are shown.`), createButton('Show more', () => render('search', () => build(2 * limit)))];
 }
 
 /**
  * @param {Parameters} parameters
+ * @param {number} limit
  * @returns {Promise<HTMLElement[]>}
  */
-export async function buildAccounts(parameters) {
+export async function buildAccounts(parameters, limit = pageSize) {
+  if (Object.keys(parameters).some((name) => name !== 'prefix')) {
+    throw new Error('Accounts can be searched only by prefix. Clear the other fields, or search tokens.');
+  }
   /** @type {{accounts: {name: string, state: string, scopes: string[], update_time: string}[]}} */
-  const { accounts } = await getDocument('list-accounts', { prefix: parameters.prefix ?? [] });
+  const { accounts } = await getDocument('list-accounts', { ...parameters, limit: [String(limit)] });
   const rows = accounts.map((account) => [account.name, account.state, account.update_time, account.scopes.join(' ')]);
-  return [createTable(['Account', 'State', 'Updated', 'Scopes'], rows), createLimitNote(rows.length)];
+  return [createTable(['Account', 'State', 'Updated', 'Scopes'], rows), ...buildLimitControls(rows.length, limit, (next) => buildAccounts(parameters, next))];
 }
 
 /**
  * @param {Parameters} parameters
+ * @param {number} limit
  * @returns {Promise<HTMLElement[]>}
  */
-export async function buildTokens(parameters) {
+export async function buildTokens(parameters, limit = pageSize) {
   /** @type {import('./api.mjs').ActionResult<{tokens: Token[]}>} */
-  const { documents, messages } = await callAction('list-tokens', parameters.prefix ? parameters : { ...parameters, all: ['true'] });
+  const { documents, messages } = await callAction('list-tokens', { ...parameters, ...(parameters.prefix ? {} : { all: ['true'] }), limit: [String(limit)] });
   const rows = documents[0].tokens.map((token) => [
     token.token_id,
     token.account,
     token.state,
-    token.expire_time.slice(0, 19),
-    token.last_used_time?.slice(0, 19) ?? token.last_use,
+    formatSecond(token.expire_time),
+    token.last_used_time ? formatSecond(token.last_used_time) : token.last_use,
     token.scopes.join(' ') || "the account's",
   ]);
-  return [createTable(['Token', 'Account', 'State', 'Expires', 'Last use', 'Scopes'], rows), createLimitNote(rows.length), createElement('p', '', messages)];
-}
-
-/**
- * @param {Parameters} parameters
- * @returns {Promise<HTMLElement[]>}
- */
-async function revokePrincipal(parameters) {
-  await callAction('revoke', { argument: parameters['issued-by'] });
-  /** @type {import('./api.mjs').ActionResult<Revocation>} */
-  const { documents, messages, exit_code: exitCode } = await callAction('revoke', parameters);
-  const summary = `Revoked the principal and ${documents[0].revoked_count} tokens.`;
-  return [createElement('p', 'good', summary), createElement('p', 'bad', exitCode === 0 ? '' : messages)];
-}
-
-/**
- * @param {Parameters} parameters
- * @returns {Promise<HTMLElement[]>}
- */
-export async function buildRevocationPreview(parameters) {
-  /** @type {import('./api.mjs').ActionResult<Revocation>} */
-  const { documents, messages, exit_code: exitCode } = await callAction('revoke', { ...parameters, 'dry-run': ['true'] });
-  const [principal] = parameters['issued-by'];
-  const { tokens } = documents[0];
-  const rows = tokens.slice(0, pageSize).map((token) => [token.token_id, token.account, token.issue_time]);
-  const question = `Permanently revoke ${principal} and its ${tokens.length} tokens? No restore can undo this.`;
   return [
-    createTable(['Token', 'Account', 'Issued'], rows),
-    createLimitNote(rows.length),
-    createElement('p', 'bad', exitCode === 0 ? '' : messages),
-    principal.startsWith('token:')
-      ? createButton(`Revoke the principal and ${tokens.length} tokens`, () => render('revocation', () => revokePrincipal(parameters)), question)
-      : createElement('p', 'hint', "This principal is not a token. Withdraw it, and then use 'tessaly token revoke --issued-by'."),
+    createTable(['Token', 'Account', 'State', 'Expires', 'Last use', 'Scopes'], rows),
+    createElement('p', '', messages),
+    ...buildLimitControls(rows.length, limit, (next) => buildTokens(parameters, next)),
   ];
 }

@@ -1,153 +1,233 @@
-// Plans, opens, approves and follows a restore.
+// Plans, opens, approves and follows a restore. #plan and #job always describe the same one, so they are replaced together.
 
-import { callAction, getDocument } from './api.mjs';
-import { createButton, createElement, createTable, describePrincipal, render } from './dom.mjs';
+import { getDocument, getStatusDocument, profiles } from './api.mjs';
+import { createButton, createElement, createError, createTable, getInput, render, repeatPoll, replaceContent } from './dom.mjs';
+import { describeChanges, describeSpecification, reviewPlan } from './plan.mjs';
 
 /** @typedef {import('./api.mjs').Parameters} Parameters */
+/** @typedef {import('./plan.mjs').Plan} Plan */
 /**
- * @typedef {{prefix?: string, start?: string, end?: string, target_time: string, changed_by?: string, blocked_principals?: string[],
- *   accounts_recreated: number, accounts_reverted: number, accounts_removed: number,
- *   tokens_recreated: number, tokens_reverted: number, tokens_removed: number}} Changes
+ * @typedef {import('./plan.mjs').Changes & {job_id: string, state: string, opened_by: string, approved_by?: string, shard_count: number,
+ *   finished_shard_count: number, cancel_reason?: string, problems?: string[], conflict_count: number, kept_write_count: number}} Job
  */
-/**
- * @typedef {Changes & {legitimate_tokens_removed: number, regranted_admin_accounts: string[], undone_writes: Record<string, number>,
- *   principal_accounts?: Record<string, string>, history_incomplete: boolean, stale_since: string | null,
- *   reinstated_writes?: {counts: Record<string, number>, undo_time: string}, earlier_writes?: {undo_time: string | null}}} Plan
- */
-/**
- * @typedef {Changes & {job_id: string, state: string, opened_by: string, shard_count: number, finished_shard_count: number,
- *   cancel_reason?: string, problems?: string[], conflict_count: number, kept_write_count: number}} Job
- */
-/** @typedef {{action: string, account: string, token_id?: string, writers: string[], changed_fields?: string[], undoes_other_writer: boolean}} RecordDiff */
 
-const maxDiffRowCount = 500;
+const jobPollMilliseconds = 1000;
+const listPollMilliseconds = 5000;
 
-/**
- * @param {Changes} changes
- * @returns {string}
- */
-function describeChanges(changes) {
-  return (
-    `Accounts: ${changes.accounts_recreated} recreated, ${changes.accounts_reverted} reverted, ${changes.accounts_removed} removed. ` +
-    `Tokens: ${changes.tokens_recreated} recreated, ${changes.tokens_reverted} reverted, ${changes.tokens_removed} removed.`
-  );
+let showsJob = false;
+
+/** @returns {void} */
+export function discardRestore() {
+  showsJob = false;
+  replaceContent('plan');
+  replaceContent('job');
 }
 
 /**
- * Returns the parameters of exactly the restore that a plan or a job describes, with its absolute time.
- * @param {Changes} changes
- * @returns {Parameters}
+ * Keeps a job, which does not depend on the plan's form.
+ * @returns {void}
  */
-function buildParameters(changes) {
-  const bounds = Object.entries({ prefix: changes.prefix, start: changes.start, end: changes.end }).flatMap(([name, value]) => (value ? [[name, [value]]] : []));
-  return {
-    ...(bounds.length > 0 ? Object.fromEntries(bounds) : { all: ['true'] }),
-    to: [changes.target_time],
-    'changed-by': changes.changed_by?.split(',') ?? [],
-    block: changes.blocked_principals ?? [],
-  };
-}
-
-/**
- * @param {Plan} plan
- * @returns {string[]}
- */
-function listWarnings(plan) {
-  const { reinstated_writes: reinstated, earlier_writes: earlier, regranted_admin_accounts: adminAccounts } = plan;
-  return [
-    plan.legitimate_tokens_removed > 0 && `${plan.legitimate_tokens_removed} legitimate tokens are removed.`,
-    adminAccounts.length > 0 && `These admin accounts regain access: ${adminAccounts.join(', ')}.`,
-    reinstated && `Undone writes of ${Object.keys(reinstated.counts).join(', ')} come back. Restore to ${reinstated.undo_time} to avoid that.`,
-    earlier?.undo_time && `The named principals also wrote earlier. Restore to ${earlier.undo_time} to undo that too.`,
-    plan.history_incomplete && 'The vault lacks some entries after the target time, so it may miss writers.',
-    plan.stale_since && `The vault cannot reach the cluster, so the plan omits the writes after ${plan.stale_since}.`,
-  ].filter((warning) => typeof warning === 'string');
-}
-
-/**
- * @param {Plan} plan
- * @param {string} diff
- * @returns {HTMLElement[]}
- */
-function buildDiff(plan, diff) {
-  /** @type {RecordDiff[]} */
-  const records = diff.split('\n').slice(0, -1).map((line) => JSON.parse(line));
-  records.sort((left, right) => Number(right.undoes_other_writer) - Number(left.undoes_other_writer) || left.account.localeCompare(right.account));
-  const rows = records.slice(0, maxDiffRowCount).map((record) => [
-    createElement('span', record.undoes_other_writer ? 'bad' : '', record.action),
-    record.account,
-    record.token_id ?? record.changed_fields?.join(' ') ?? '',
-    record.writers.map((writer) => describePrincipal(writer, plan.principal_accounts?.[writer])).join(', '),
-  ]);
-  const note = `Shown are ${rows.length} records, those of unnamed principals first. For all of them, use 'tessaly restore plan --diff-file'.`;
-  return [createTable(['Action', 'Account', 'Token or fields', 'Undoes writes of'], rows), createElement('p', 'hint', records.length > rows.length ? note : '')];
-}
-
-/**
- * @param {Parameters} parameters
- * @returns {Promise<{plan: Plan, content: HTMLElement[]}>}
- */
-async function reviewPlan(parameters) {
-  /** @type {import('./api.mjs').ActionResult<Plan>} */
-  const { documents: [plan], diff = '' } = await callAction('plan', parameters);
-  const range = plan.prefix ? `the accounts with prefix ${plan.prefix}` : plan.start || plan.end ? `the accounts from "${plan.start ?? ''}" to "${plan.end ?? ''}"` : 'ALL accounts';
-  const filter = plan.changed_by ? ` that ${plan.changed_by.replaceAll(',', ' or ')} changed` : '';
-  const content = [
-    createElement('p', '', `Restore ${range}${filter}.\nTarget time: ${plan.target_time}.\n${describeChanges(plan)}`),
-    ...listWarnings(plan).map((warning) => createElement('p', 'bad', warning)),
-    ...buildDiff(plan, diff),
-  ];
-  return { plan, content };
+export function discardPlan() {
+  if (!showsJob) {
+    discardRestore();
+  }
 }
 
 /**
  * @param {Parameters} parameters
  * @returns {Promise<HTMLElement[]>}
  */
-export async function buildPlan(parameters) {
-  render('job', async () => []);
+async function buildPlan(parameters) {
+  /** @type {(to: string[]) => HTMLElement} */
+  const createOpenButton = (to) => createButton('Open this restore', () => showJob('open-restore', { ...parameters, to }));
+  if (!profiles.vault) {
+    const { prefix, to, block } = parameters;
+    const text = describeSpecification({ prefix: prefix?.[0], target_time: to[0], changed_by: parameters['changed-by'].join(','), blocked_principals: block });
+    return [createElement('p', '', text), createElement('p', 'hint', 'The vault operator sees the diff before approving the job.'), createOpenButton(to)];
+  }
   const { plan, content } = await reviewPlan(parameters);
-  const openJob = () => render('job', async () => buildJob(await getDocument('open-restore', buildParameters(plan))));
-  return [...content, createButton('Open this restore', openJob)];
+  return [...content, profiles.live ? createOpenButton([plan.target_time]) : createElement('p', 'hint', 'A live operator opens this restore. Then review its job here.')];
 }
 
 /**
- * Shows the plan of a job that another operator has opened, and the job.
  * @param {Parameters} parameters
- * @returns {Promise<HTMLElement[]>}
+ * @returns {void}
  */
-export async function buildJobReview(parameters) {
-  render('job', async () => []);
-  /** @type {Job} */
-  const job = await getDocument('get-restore', parameters);
-  const { content } = await reviewPlan(buildParameters(job));
-  render('job', async () => buildJob(job));
-  return content;
+export function showPlan(parameters) {
+  discardRestore();
+  getInput('job-form', 'argument').value = '';
+  render('plan', () => buildPlan(parameters));
+}
+
+/**
+ * Replaces the displayed restore with the job that an action returns, and with that job's own diff.
+ * @param {string} action
+ * @param {Parameters} parameters
+ * @returns {void}
+ */
+export function showJob(action, parameters) {
+  discardRestore();
+  showsJob = true;
+  render('job', async (signal) => {
+    /** @type {Job} */
+    const job = await getDocument(action, parameters);
+    if (signal.aborted) {
+      return [];
+    }
+    getInput('job-form', 'argument').value = job.job_id;
+    const view = new JobView(job, signal);
+    if (profiles.vault && !isClosed(job)) {
+      render('plan', async () => {
+        const { plan, content } = await reviewPlan({ job: [job.job_id] });
+        view.offerApproval(plan);
+        return content;
+      });
+    }
+    return view.content;
+  });
 }
 
 /**
  * @param {Job} job
- * @param {boolean} isApproved
- * @returns {HTMLElement[]}
+ * @returns {boolean}
  */
-function buildJob(job, isApproved = false) {
-  /** @type {(action: string) => Promise<void>} */
-  const update = (action) => render('job', async () => buildJob(await getDocument(action, { argument: [job.job_id] }), true));
-  const progress = Object.assign(document.createElement('progress'), { max: job.shard_count, value: job.finished_shard_count });
-  const exceptions = job.conflict_count + job.kept_write_count;
-  const content = [
-    createElement('p', job.state === 'finished' ? 'good' : '', `Job ${job.job_id}, opened by ${job.opened_by}, is ${job.state}. `, progress),
-    createElement('p', '', job.state === 'open' ? '' : describeChanges(job)),
-    createElement('p', 'bad', job.cancel_reason ?? job.problems?.join('\n') ?? ''),
-    createElement('p', 'bad', exceptions > 0 ? `${exceptions} writes during the restore took precedence; 'tessaly restore status' lists them.` : ''),
-  ];
-  if (job.state === 'finished' || job.state === 'cancelled') {
-    return content;
+function isClosed(job) {
+  return job.state === 'finished' || job.state === 'cancelled';
+}
+
+/** Follows one job until it is closed or signal aborts. Its controls persist across polls, and so keep their focus and state. */
+class JobView {
+  #status = createElement('div', '');
+  #pollError = createElement('div', '');
+  #actionError = createElement('div', '');
+  #approval = createElement('span', '');
+  #controls = createElement('div', '', this.#approval);
+  content = [this.#status, this.#pollError, this.#actionError, this.#controls];
+  #job;
+  #isApproved = false;
+
+  /**
+   * @param {Job} job
+   * @param {AbortSignal} signal
+   */
+  constructor(job, signal) {
+    this.#job = job;
+    if (!profiles.vault) {
+      this.#approval.append(createElement('p', 'hint', `A vault operator approves job ${job.job_id}.`));
+    }
+    const question = `Cancel job ${job.job_id}? What it has applied stays.\n${describeSpecification(job)}`;
+    this.#controls.append(this.#createActionButton('Cancel the job', 'cancel-restore', {}, question));
+    this.#update(job);
+    repeatPoll(jobPollMilliseconds, () => this.#poll(), signal);
   }
-  if (isApproved || job.state === 'applying') {
-    setTimeout(() => progress.isConnected && update('get-restore'), 500);
-  } else {
-    content.push(createButton('Approve', () => update('approve-restore'), `Approve job ${job.job_id}? The vault then applies it.`));
+
+  /**
+   * @param {Plan} plan is the job's, and is displayed.
+   * @returns {void}
+   */
+  offerApproval(plan) {
+    const question = `Approve job ${plan.job_id}? The vault then applies it.\n${describeSpecification(plan, plan.principal_accounts)}\n${describeChanges(plan)}`;
+    const button = this.#createActionButton('Approve', 'approve-restore', plan.requires_acceptance ? { 'accept-reinstated-writes': ['true'] } : {}, question);
+    if (plan.requires_acceptance) {
+      const checkbox = Object.assign(document.createElement('input'), { type: 'checkbox', name: 'accept-reinstated-writes' });
+      checkbox.addEventListener('change', () => (button.disabled = !checkbox.checked));
+      button.disabled = true;
+      this.#approval.append(createElement('p', '', createElement('label', 'bad', checkbox, ' Accept that undone writes of a blocked principal may come back')));
+    }
+    this.#approval.append(button);
   }
-  return [...content, createButton('Cancel the job', () => update('cancel-restore'))];
+
+  /**
+   * @param {string} label
+   * @param {string} action
+   * @param {Parameters} parameters
+   * @param {string} question
+   * @returns {HTMLButtonElement}
+   */
+  #createActionButton(label, action, parameters, question) {
+    const runAction = async () => {
+      this.#actionError.replaceChildren();
+      try {
+        const job = /** @type {Job} */ (await getDocument(action, { ...parameters, argument: [this.#job.job_id] }));
+        this.#isApproved ||= action === 'approve-restore';
+        this.#update(job);
+      } catch (error) {
+        this.#actionError.append(createError(/** @type {Error} */ (error)));
+        button.disabled = this.#approval.contains(button) && this.#approval.querySelector('input:not(:checked)') !== null;
+      }
+    };
+    const button = createButton(label, runAction, question);
+    return button;
+  }
+
+  /** @returns {Promise<boolean>} whether the job needs another poll. */
+  async #poll() {
+    try {
+      if (!isClosed(this.#job)) {
+        this.#update(await getStatusDocument('get-restore', { argument: [this.#job.job_id] }));
+      }
+      this.#pollError.replaceChildren();
+    } catch (error) {
+      this.#pollError.replaceChildren(createElement('p', 'bad', `This status may be outdated: ${/** @type {Error} */ (error).message}`));
+    }
+    return !isClosed(this.#job);
+  }
+
+  /**
+   * Ignores a status that was read before the job closed.
+   * @param {Job} job
+   * @returns {void}
+   */
+  #update(job) {
+    if (isClosed(this.#job) && !isClosed(job)) {
+      return;
+    }
+    this.#job = job;
+    this.#isApproved ||= Boolean(job.approved_by) || job.state === 'applying';
+    const state = this.#isApproved && job.state === 'open' ? 'approved' : job.state;
+    const progress = Object.assign(document.createElement('progress'), { max: job.shard_count, value: job.finished_shard_count });
+    const exceptions = job.conflict_count + job.kept_write_count;
+    const status = [
+      createElement('p', job.state === 'finished' ? 'good' : '', `Job ${job.job_id}, opened by ${job.opened_by}, is ${state}. `, progress),
+      createElement('p', '', describeSpecification(job)),
+      createElement('p', '', job.state === 'open' ? '' : describeChanges(job)),
+      createElement('p', 'bad', job.cancel_reason ?? job.problems?.join('\n') ?? ''),
+      createElement('p', 'bad', exceptions > 0 ? `${exceptions} writes during the restore took precedence; 'tessaly restore status' lists them.` : ''),
+    ];
+    // An unchanged status keeps the operator's text selection.
+    if (!createElement('div', '', ...status).isEqualNode(this.#status)) {
+      this.#status.replaceChildren(...status);
+    }
+    if (this.#isApproved) {
+      this.#approval.remove();
+    }
+    if (isClosed(job)) {
+      this.#controls.replaceChildren();
+    }
+  }
+}
+
+/**
+ * Lists the open jobs, so that none is lost with a reload or another plan.
+ * @returns {Promise<void>}
+ */
+export function followOpenJobs() {
+  let displayedRows = '';
+  return repeatPoll(listPollMilliseconds, async () => {
+    // The cluster's status reports a failure, and the list then stays.
+    const list = await /** @type {Promise<{restores: Job[]}>} */ (getStatusDocument('get-restore')).catch(() => undefined);
+    const rows = list?.restores.map((job) => [job.job_id, job.state, job.opened_by, describeSpecification(job)]);
+    if (rows && JSON.stringify(rows) !== displayedRows) {
+      displayedRows = JSON.stringify(rows);
+      const rowsWithButtons = rows.map((row) => {
+        const button = createButton('Inspect', () => {
+          button.disabled = false;
+          showJob('get-restore', { argument: [row[0]] });
+        });
+        return [button, ...row];
+      });
+      replaceContent('open-jobs', ...(rows.length > 0 ? [createTable(['', 'Open job', 'State', 'Opened by', 'Restores'], rowsWithButtons)] : []));
+    }
+    return true;
+  });
 }

@@ -1,7 +1,7 @@
 // Charts the writes by principal and operation.
 
 import { getDocument } from './api.mjs';
-import { createElement, createTable, describePrincipal } from './dom.mjs';
+import { createElement, createTable, describePrincipal, formatSecond } from './dom.mjs';
 
 /** @typedef {{start: string, count: number, first_commit_time: string}} Bucket */
 /** @typedef {{principal: string, operation: string, count: number, buckets: Bucket[]}} Series */
@@ -9,10 +9,12 @@ import { createElement, createTable, describePrincipal } from './dom.mjs';
  * @typedef {{start: string, end: string, bucket_seconds: number, has_gap: boolean, series: Series[] | null,
  *   anomalies: {principal: string, operation: string}[] | null, principal_accounts?: Record<string, string>}} Timeline
  */
-/** @typedef {(principal: string, time: string) => void} SelectHandler */
+/** @typedef {(principal: string, time: string, extendsSelection: boolean) => void} SelectHandler */
 
 const maxColumnCount = 130;
 const maxSeriesCount = 100;
+// The sum of the series beyond the vault's limit, which is no principal.
+const otherPrincipals = '(others)';
 
 /**
  * Returns the nanosecond before a time with nine fractional digits, which a Date cannot hold.
@@ -61,9 +63,12 @@ function drawSeries(timeline, series, onSelect) {
     const height = Math.max(column.count / peak, 0.15);
     const bar = createShape('rect', { x: index, y: 1 - height, width: 0.85, height, tabindex: 0, role: 'button' });
     bar.appendChild(createShape('title', {})).append(`${column.count} writes from ${column.first_commit_time}`);
-    const select = () => onSelect(series.principal, subtractNanosecond(column.first_commit_time));
-    bar.addEventListener('click', select);
-    bar.addEventListener('keydown', (event) => event.key === 'Enter' && select());
+    /** @type {(event: MouseEvent | KeyboardEvent) => void} */
+    const select = (event) => onSelect(series.principal, subtractNanosecond(column.first_commit_time), event.shiftKey);
+    if (series.principal !== otherPrincipals) {
+      bar.addEventListener('click', select);
+      bar.addEventListener('keydown', (event) => event.key === 'Enter' && select(event));
+    }
     chart.append(bar);
   }
   return chart;
@@ -88,7 +93,7 @@ export async function buildTimeline(parameters, onSelect) {
       describePrincipal(series.principal, timeline.principal_accounts?.[series.principal]),
     ];
   });
-  const span = `${timeline.start.slice(0, 19)}Z to ${timeline.end.slice(0, 19)}Z`;
+  const span = `${formatSecond(timeline.start)} to ${formatSecond(timeline.end)}`;
   return [
     createTable([span, 'Writes', 'Operation', 'Principal'], rows),
     createElement('p', 'hint', allSeries.length > rows.length ? `${allSeries.length - rows.length} smaller series are not shown.` : ''),
