@@ -116,6 +116,7 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 	}
 	c.startNodes(stores...)
 	require.NoError(c.t, c.WaitUntilReady(c.ctx, stores...))
+	voters := c.getReplica(c.waitForLeader(ledgerAccount, devcluster.ListNames(c.ListNodes(devcluster.RoleStore))...), ledgerAccount).GetVoters()
 	return func() {
 		require.NoError(c.t, c.KillNodes(stores...))
 		for _, name := range stores {
@@ -125,7 +126,7 @@ func (c *testCluster) saveStores(stores ...string) (rollBack func()) {
 			require.NoError(c.t, os.WriteFile(path, mark, 0o600))
 		}
 		c.startNodes(stores...)
-		c.waitUntilVerified(stores...)
+		c.waitUntilVerified(slices.DeleteFunc(slices.Clone(stores), func(name string) bool { return !slices.Contains(voters, name) })...)
 	}
 }
 

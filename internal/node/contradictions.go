@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
+
+	"github.com/tessaly/registry/internal/cluster/placement"
 )
 
 // isTopologyRecent is peers.Monitor.IsTopologyRecent, except that a store which has just started, and does not reach every
@@ -21,6 +24,22 @@ func (n *node) reachesEveryStore() bool {
 	return true
 }
 
+// checkReplicaRedundant is a method of the node, because the recovery manager is created after the placement's.
+func (n *node) checkReplicaRedundant(ctx context.Context, group uint32, storeIDs []uint64) error {
+	return n.recovery.CheckReplicaRedundant(ctx, group, storeIDs)
+}
+
+// listKeptReplicaProblems names the diverged replicas that classifyReplicas leaves out, because they have moved.
+func (n *node) listKeptReplicaProblems() []string {
+	var groups []int
+	for group, placed := range placement.ListGroups(n.topology.Get()) {
+		if replica := n.host.Replica(uint32(group)); replica != nil && !slices.Contains(placed.GetStoreIds(), n.self.StoreId) && replica.Status().Diverged {
+			groups = append(groups, group)
+		}
+	}
+	return n.listReplicaProblems(unhealthyGroups{diverged: groups})
+}
+
 // listHistoryProblems names the shards that wait after a cold start or are contradicted, and the abandoned replicas that are not merged.
 func (n *node) listHistoryProblems() (problems []string) {
 	var shards []uint32
@@ -35,7 +54,7 @@ func (n *node) listHistoryProblems() (problems []string) {
 			slices.Compact(shards), slices.Compact(observers)))
 	}
 	if n.store != nil {
-		problems = append(problems, n.listColdStartProblems(minReportedWaitAge)...)
+		problems = slices.Concat(problems, n.listColdStartProblems(minReportedWaitAge), n.listKeptReplicaProblems())
 	}
 	if err := n.recovery.CheckMerged(); err != nil {
 		problems = append(problems, fmt.Sprintf("a shard may lack the revocations of an abandoned replica: %v", err))

@@ -235,6 +235,7 @@ func (n *node) createPlacement() {
 		options.DescribeBacklogs, options.DescribeSpace = n.store.DescribeBacklogs, n.store.DescribeSpace
 		options.DescribeComparedShards = n.store.DescribeComparedShards
 		options.ReportBacklog, options.ReportDisk = n.store.ReportBacklog, n.store.ReportDisk
+		options.CheckReplicaRedundant = n.checkReplicaRedundant
 		options.IsLowOnSpace, options.IsOutOfSpace = n.isLowOnSpace, n.isOutOfSpace
 	}
 	n.placement = placement.NewManager(options)

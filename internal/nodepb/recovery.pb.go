@@ -491,8 +491,10 @@ func (x *WitnessedPosition) GetPosition() *logentry.Position {
 }
 
 type CompareHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     []*WitnessedPosition   `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions []*WitnessedPosition   `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// A replica that the caller is about to delete, or absent.
+	Replica       *ComparedReplica `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,17 +536,141 @@ func (x *CompareHistoryRequest) GetPositions() []*WitnessedPosition {
 	return nil
 }
 
+func (x *CompareHistoryRequest) GetReplica() *ComparedReplica {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+type ComparedReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The called store fails unless it has applied this index.
+	CommitIndex uint64 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The end of the replica's committed history.
+	Position      *logentry.Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparedReplica) Reset() {
+	*x = ComparedReplica{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparedReplica) ProtoMessage() {}
+
+func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
+func (*ComparedReplica) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ComparedReplica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ComparedReplica) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ComparedReplica) GetPosition() *logentry.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type ReplicaComparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LacksPosition bool                   `protobuf:"varint,1,opt,name=lacks_position,json=lacksPosition,proto3" json:"lacks_position,omitempty"`
+	// The called store's last discontinuity through the position's sequence, and its first one after that.
+	Discontinuities []*logentry.Discontinuity `protobuf:"bytes,2,rep,name=discontinuities,proto3" json:"discontinuities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplicaComparison) Reset() {
+	*x = ReplicaComparison{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaComparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaComparison) ProtoMessage() {}
+
+func (x *ReplicaComparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaComparison.ProtoReflect.Descriptor instead.
+func (*ReplicaComparison) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaComparison) GetLacksPosition() bool {
+	if x != nil {
+		return x.LacksPosition
+	}
+	return false
+}
+
+func (x *ReplicaComparison) GetDiscontinuities() []*logentry.Discontinuity {
+	if x != nil {
+		return x.Discontinuities
+	}
+	return nil
+}
+
 type CompareHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The positions that the replicas, the uncommitted ends of their logs included, lack.
 	MissingPositions []*WitnessedPosition `protobuf:"bytes,1,rep,name=missing_positions,json=missingPositions,proto3" json:"missing_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the request has a replica, except by a store of format level 5.
+	Replica       *ReplicaComparison `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompareHistoryResponse) Reset() {
 	*x = CompareHistoryResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +682,7 @@ func (x *CompareHistoryResponse) String() string {
 func (*CompareHistoryResponse) ProtoMessage() {}
 
 func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,12 +695,19 @@ func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CompareHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompareHistoryResponse) GetMissingPositions() []*WitnessedPosition {
 	if x != nil {
 		return x.MissingPositions
+	}
+	return nil
+}
+
+func (x *CompareHistoryResponse) GetReplica() *ReplicaComparison {
+	if x != nil {
+		return x.Replica
 	}
 	return nil
 }
@@ -591,7 +724,7 @@ type ReadEpochStartRequest struct {
 
 func (x *ReadEpochStartRequest) Reset() {
 	*x = ReadEpochStartRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +736,7 @@ func (x *ReadEpochStartRequest) String() string {
 func (*ReadEpochStartRequest) ProtoMessage() {}
 
 func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +749,7 @@ func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartRequest.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadEpochStartRequest) GetShard() uint32 {
@@ -652,7 +785,7 @@ type ReadEpochStartResponse struct {
 
 func (x *ReadEpochStartResponse) Reset() {
 	*x = ReadEpochStartResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +797,7 @@ func (x *ReadEpochStartResponse) String() string {
 func (*ReadEpochStartResponse) ProtoMessage() {}
 
 func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +810,7 @@ func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartResponse.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadEpochStartResponse) GetEntries() []*logentry.Entry {
@@ -726,7 +859,7 @@ type InspectedReplica struct {
 
 func (x *InspectedReplica) Reset() {
 	*x = InspectedReplica{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +871,7 @@ func (x *InspectedReplica) String() string {
 func (*InspectedReplica) ProtoMessage() {}
 
 func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +884,7 @@ func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedReplica.ProtoReflect.Descriptor instead.
 func (*InspectedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InspectedReplica) GetLeading() bool {
@@ -880,7 +1013,7 @@ type ReplaceTopologyRequest struct {
 
 func (x *ReplaceTopologyRequest) Reset() {
 	*x = ReplaceTopologyRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1025,7 @@ func (x *ReplaceTopologyRequest) String() string {
 func (*ReplaceTopologyRequest) ProtoMessage() {}
 
 func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1038,7 @@ func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplaceTopologyRequest) GetExpectedVersion() uint64 {
@@ -944,7 +1077,7 @@ type ReplaceTopologyResponse struct {
 
 func (x *ReplaceTopologyResponse) Reset() {
 	*x = ReplaceTopologyResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1089,7 @@ func (x *ReplaceTopologyResponse) String() string {
 func (*ReplaceTopologyResponse) ProtoMessage() {}
 
 func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1102,7 @@ func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 type ReadSharedRevocationsRequest struct {
@@ -984,7 +1117,7 @@ type ReadSharedRevocationsRequest struct {
 
 func (x *ReadSharedRevocationsRequest) Reset() {
 	*x = ReadSharedRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1129,7 @@ func (x *ReadSharedRevocationsRequest) String() string {
 func (*ReadSharedRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1142,7 @@ func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSharedRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadSharedRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadSharedRevocationsRequest) GetAfterTime() int64 {
@@ -1035,7 +1168,7 @@ type GetShardRecoveryRequest struct {
 
 func (x *GetShardRecoveryRequest) Reset() {
 	*x = GetShardRecoveryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1180,7 @@ func (x *GetShardRecoveryRequest) String() string {
 func (*GetShardRecoveryRequest) ProtoMessage() {}
 
 func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1193,7 @@ func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetShardRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetShardRecoveryRequest) GetShard() uint32 {
@@ -1083,7 +1216,7 @@ type AcceptShardLossRequest struct {
 
 func (x *AcceptShardLossRequest) Reset() {
 	*x = AcceptShardLossRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1228,7 @@ func (x *AcceptShardLossRequest) String() string {
 func (*AcceptShardLossRequest) ProtoMessage() {}
 
 func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1241,7 @@ func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptShardLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptShardLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptShardLossRequest) GetShard() uint32 {
@@ -1154,7 +1287,7 @@ type ListImportsRequest struct {
 
 func (x *ListImportsRequest) Reset() {
 	*x = ListImportsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1299,7 @@ func (x *ListImportsRequest) String() string {
 func (*ListImportsRequest) ProtoMessage() {}
 
 func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1312,7 @@ func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsRequest.ProtoReflect.Descriptor instead.
 func (*ListImportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 type ListImportsResponse struct {
@@ -1194,7 +1327,7 @@ type ListImportsResponse struct {
 
 func (x *ListImportsResponse) Reset() {
 	*x = ListImportsResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1339,7 @@ func (x *ListImportsResponse) String() string {
 func (*ListImportsResponse) ProtoMessage() {}
 
 func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1352,7 @@ func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsResponse.ProtoReflect.Descriptor instead.
 func (*ListImportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListImportsResponse) GetShardCount() uint32 {
@@ -1254,7 +1387,7 @@ type PendingImport struct {
 
 func (x *PendingImport) Reset() {
 	*x = PendingImport{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1399,7 @@ func (x *PendingImport) String() string {
 func (*PendingImport) ProtoMessage() {}
 
 func (x *PendingImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1412,7 @@ func (x *PendingImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingImport.ProtoReflect.Descriptor instead.
 func (*PendingImport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingImport) GetShard() uint32 {
@@ -1317,7 +1450,7 @@ type ImportShardRequest struct {
 
 func (x *ImportShardRequest) Reset() {
 	*x = ImportShardRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1462,7 @@ func (x *ImportShardRequest) String() string {
 func (*ImportShardRequest) ProtoMessage() {}
 
 func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1475,7 @@ func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardRequest.ProtoReflect.Descriptor instead.
 func (*ImportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportShardRequest) GetOffer() *ImportOffer {
@@ -1385,7 +1518,7 @@ type ImportOffer struct {
 
 func (x *ImportOffer) Reset() {
 	*x = ImportOffer{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1530,7 @@ func (x *ImportOffer) String() string {
 func (*ImportOffer) ProtoMessage() {}
 
 func (x *ImportOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1543,7 @@ func (x *ImportOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOffer.ProtoReflect.Descriptor instead.
 func (*ImportOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportOffer) GetShard() uint32 {
@@ -1472,7 +1605,7 @@ type ImportShardResponse struct {
 
 func (x *ImportShardResponse) Reset() {
 	*x = ImportShardResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1617,7 @@ func (x *ImportShardResponse) String() string {
 func (*ImportShardResponse) ProtoMessage() {}
 
 func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1630,7 @@ func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardResponse.ProtoReflect.Descriptor instead.
 func (*ImportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
@@ -1534,7 +1667,7 @@ type MergeRevocationsRequest struct {
 
 func (x *MergeRevocationsRequest) Reset() {
 	*x = MergeRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1679,7 @@ func (x *MergeRevocationsRequest) String() string {
 func (*MergeRevocationsRequest) ProtoMessage() {}
 
 func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1692,7 @@ func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*MergeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MergeRevocationsRequest) GetShard() uint32 {
@@ -1690,11 +1823,20 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x11WitnessedPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x129\n" +
-	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"Y\n" +
+	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"\x95\x01\n" +
 	"\x15CompareHistoryRequest\x12@\n" +
-	"\tpositions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\tpositions\"i\n" +
+	"\tpositions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\tpositions\x12:\n" +
+	"\areplica\x18\x02 \x01(\v2 .tessaly.node.v1.ComparedReplicaR\areplica\"\x85\x01\n" +
+	"\x0fComparedReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x129\n" +
+	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"\x88\x01\n" +
+	"\x11ReplicaComparison\x12%\n" +
+	"\x0elacks_position\x18\x01 \x01(\bR\rlacksPosition\x12L\n" +
+	"\x0fdiscontinuities\x18\x02 \x03(\v2\".tessaly.logentry.v1.DiscontinuityR\x0fdiscontinuities\"\xa7\x01\n" +
 	"\x16CompareHistoryResponse\x12O\n" +
-	"\x11missing_positions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10missingPositions\"~\n" +
+	"\x11missing_positions\x18\x01 \x03(\v2\".tessaly.node.v1.WitnessedPositionR\x10missingPositions\x12<\n" +
+	"\areplica\x18\x02 \x01(\v2\".tessaly.node.v1.ReplicaComparisonR\areplica\"~\n" +
 	"\x15ReadEpochStartRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x129\n" +
@@ -1822,7 +1964,7 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
@@ -1832,96 +1974,103 @@ var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*RunSharedMergeResponse)(nil),       // 5: tessaly.node.v1.RunSharedMergeResponse
 	(*WitnessedPosition)(nil),            // 6: tessaly.node.v1.WitnessedPosition
 	(*CompareHistoryRequest)(nil),        // 7: tessaly.node.v1.CompareHistoryRequest
-	(*CompareHistoryResponse)(nil),       // 8: tessaly.node.v1.CompareHistoryResponse
-	(*ReadEpochStartRequest)(nil),        // 9: tessaly.node.v1.ReadEpochStartRequest
-	(*ReadEpochStartResponse)(nil),       // 10: tessaly.node.v1.ReadEpochStartResponse
-	(*InspectedReplica)(nil),             // 11: tessaly.node.v1.InspectedReplica
-	(*ReplaceTopologyRequest)(nil),       // 12: tessaly.node.v1.ReplaceTopologyRequest
-	(*ReplaceTopologyResponse)(nil),      // 13: tessaly.node.v1.ReplaceTopologyResponse
-	(*ReadSharedRevocationsRequest)(nil), // 14: tessaly.node.v1.ReadSharedRevocationsRequest
-	(*GetShardRecoveryRequest)(nil),      // 15: tessaly.node.v1.GetShardRecoveryRequest
-	(*AcceptShardLossRequest)(nil),       // 16: tessaly.node.v1.AcceptShardLossRequest
-	(*ListImportsRequest)(nil),           // 17: tessaly.node.v1.ListImportsRequest
-	(*ListImportsResponse)(nil),          // 18: tessaly.node.v1.ListImportsResponse
-	(*PendingImport)(nil),                // 19: tessaly.node.v1.PendingImport
-	(*ImportShardRequest)(nil),           // 20: tessaly.node.v1.ImportShardRequest
-	(*ImportOffer)(nil),                  // 21: tessaly.node.v1.ImportOffer
-	(*ImportShardResponse)(nil),          // 22: tessaly.node.v1.ImportShardResponse
-	(*MergeRevocationsRequest)(nil),      // 23: tessaly.node.v1.MergeRevocationsRequest
-	nil,                                  // 24: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                                  // 25: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	nil,                                  // 26: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
-	nil,                                  // 27: tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
-	nil,                                  // 28: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	nil,                                  // 29: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	(*Node)(nil),                         // 30: tessaly.node.v1.Node
-	(*logentry.Position)(nil),            // 31: tessaly.logentry.v1.Position
-	(*logentry.Entry)(nil),               // 32: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                     // 33: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                     // 34: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),                 // 35: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),         // 36: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),          // 37: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),                 // 38: tessaly.node.v1.WitnessLimit
+	(*ComparedReplica)(nil),              // 8: tessaly.node.v1.ComparedReplica
+	(*ReplicaComparison)(nil),            // 9: tessaly.node.v1.ReplicaComparison
+	(*CompareHistoryResponse)(nil),       // 10: tessaly.node.v1.CompareHistoryResponse
+	(*ReadEpochStartRequest)(nil),        // 11: tessaly.node.v1.ReadEpochStartRequest
+	(*ReadEpochStartResponse)(nil),       // 12: tessaly.node.v1.ReadEpochStartResponse
+	(*InspectedReplica)(nil),             // 13: tessaly.node.v1.InspectedReplica
+	(*ReplaceTopologyRequest)(nil),       // 14: tessaly.node.v1.ReplaceTopologyRequest
+	(*ReplaceTopologyResponse)(nil),      // 15: tessaly.node.v1.ReplaceTopologyResponse
+	(*ReadSharedRevocationsRequest)(nil), // 16: tessaly.node.v1.ReadSharedRevocationsRequest
+	(*GetShardRecoveryRequest)(nil),      // 17: tessaly.node.v1.GetShardRecoveryRequest
+	(*AcceptShardLossRequest)(nil),       // 18: tessaly.node.v1.AcceptShardLossRequest
+	(*ListImportsRequest)(nil),           // 19: tessaly.node.v1.ListImportsRequest
+	(*ListImportsResponse)(nil),          // 20: tessaly.node.v1.ListImportsResponse
+	(*PendingImport)(nil),                // 21: tessaly.node.v1.PendingImport
+	(*ImportShardRequest)(nil),           // 22: tessaly.node.v1.ImportShardRequest
+	(*ImportOffer)(nil),                  // 23: tessaly.node.v1.ImportOffer
+	(*ImportShardResponse)(nil),          // 24: tessaly.node.v1.ImportShardResponse
+	(*MergeRevocationsRequest)(nil),      // 25: tessaly.node.v1.MergeRevocationsRequest
+	nil,                                  // 26: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                                  // 27: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	nil,                                  // 28: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	nil,                                  // 29: tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	nil,                                  // 30: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	nil,                                  // 31: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	(*Node)(nil),                         // 32: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 33: tessaly.logentry.v1.Position
+	(*logentry.Discontinuity)(nil),       // 34: tessaly.logentry.v1.Discontinuity
+	(*logentry.Entry)(nil),               // 35: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 36: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 37: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 38: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 39: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 40: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 41: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	30, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	24, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	32, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	26, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
 	6,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
 	6,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	25, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	26, // 5: tessaly.node.v1.InspectGroupsResponse.seeded_epochs:type_name -> tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
-	27, // 6: tessaly.node.v1.RunSharedMergeRequest.epochs:type_name -> tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	27, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	28, // 5: tessaly.node.v1.InspectGroupsResponse.seeded_epochs:type_name -> tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	29, // 6: tessaly.node.v1.RunSharedMergeRequest.epochs:type_name -> tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
 	4,  // 7: tessaly.node.v1.RunSharedMergeRequest.sources:type_name -> tessaly.node.v1.SharedMergeSource
-	31, // 8: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	33, // 8: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
 	6,  // 9: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
-	6,  // 10: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	31, // 11: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	32, // 12: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	33, // 13: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	28, // 14: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	34, // 15: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	19, // 16: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	29, // 17: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	21, // 18: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	35, // 19: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	31, // 20: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	31, // 21: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	36, // 22: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	35, // 23: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	37, // 24: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	11, // 25: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	2,  // 26: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
-	38, // 27: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 28: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	7,  // 29: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	9,  // 30: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	12, // 31: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	14, // 32: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	3,  // 33: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
-	15, // 34: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	16, // 35: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	23, // 36: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	17, // 37: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	20, // 38: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	23, // 39: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 40: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	8,  // 41: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	10, // 42: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	13, // 43: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	35, // 44: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	5,  // 45: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
-	36, // 46: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	36, // 47: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	36, // 48: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	18, // 49: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	22, // 50: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	36, // 51: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 10: tessaly.node.v1.CompareHistoryRequest.replica:type_name -> tessaly.node.v1.ComparedReplica
+	33, // 11: tessaly.node.v1.ComparedReplica.position:type_name -> tessaly.logentry.v1.Position
+	34, // 12: tessaly.node.v1.ReplicaComparison.discontinuities:type_name -> tessaly.logentry.v1.Discontinuity
+	6,  // 13: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	9,  // 14: tessaly.node.v1.CompareHistoryResponse.replica:type_name -> tessaly.node.v1.ReplicaComparison
+	33, // 15: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	35, // 16: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	36, // 17: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	30, // 18: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	37, // 19: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	21, // 20: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	31, // 21: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	23, // 22: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	38, // 23: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	33, // 24: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	33, // 25: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	39, // 26: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	38, // 27: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	40, // 28: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	13, // 29: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	2,  // 30: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
+	41, // 31: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 32: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	7,  // 33: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	11, // 34: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	14, // 35: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	16, // 36: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	3,  // 37: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
+	17, // 38: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	18, // 39: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	25, // 40: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	19, // 41: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	22, // 42: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	25, // 43: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 44: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	10, // 45: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	12, // 46: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	15, // 47: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	38, // 48: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	5,  // 49: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
+	39, // 50: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	39, // 51: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	39, // 52: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	20, // 53: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	24, // 54: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	39, // 55: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	44, // [44:56] is the sub-list for method output_type
+	32, // [32:44] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -1931,14 +2080,14 @@ func file_internal_nodepb_recovery_proto_init() {
 	}
 	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_recovery_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_nodepb_recovery_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

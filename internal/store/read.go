@@ -31,6 +31,11 @@ func (s *Store) readView(shard uint32, read func(view *statedb.View) error) erro
 	if _, err := s.findReplica(shard); err != nil {
 		return err
 	}
+	return s.readUnverifiedView(shard, read)
+}
+
+// readUnverifiedView is readView for a replica that need not be able to serve.
+func (s *Store) readUnverifiedView(shard uint32, read func(view *statedb.View) error) error {
 	if !s.openViews.TryAcquire(1) {
 		return status.Errorf(codes.ResourceExhausted, "store has reached max_open_views=%d", maxOpenViews)
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
-	"github.com/tessaly/registry/internal/store/statedb"
 )
 
 // Voters that all start from backups verify each other, and so do voters that a recovery has left out. Only the vault, or a voter
@@ -188,7 +187,7 @@ func (r *replica) includesPositions(positions []*logentry.Position) bool {
 
 // includesPosition reports whether the committed history has the entry at position, which may be nil. Sequences alone cannot
 // tell, because a leader that has started from a backup takes the lost ones again.
-func (r *replica) includesPosition(position *logentry.Position) (isIncluded bool, err error) {
+func (r *replica) includesPosition(position *logentry.Position) (bool, error) {
 	if position.GetSequence() == 0 {
 		return true, nil
 	}
@@ -202,10 +201,6 @@ func (r *replica) includesPosition(position *logentry.Position) (isIncluded bool
 	} else if !errors.Is(err, errTruncated) {
 		return false, err
 	}
-	err = r.store.readView(r.shard, func(view *statedb.View) error {
-		discontinuities, err := readDiscontinuities(view)
-		isIncluded = !discontinuities.Excludes(position)
-		return err
-	})
-	return isIncluded, err
+	discontinuities, err := r.readAllDiscontinuities()
+	return !discontinuities.Excludes(position), err
 }

@@ -1,13 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // minDiscontinuityInterval is the time without an entry after which a leader may have been restored with its memory.
@@ -29,7 +28,7 @@ func decodeDiscontinuities(value []byte) (*logentry.DiscontinuitiesRow, error) {
 	return row, nil
 }
 
-// recordDiscontinuity adds a mutation to outcome if its entry, which follows previous, is a logentry.Discontinuity.
+// recordDiscontinuity adds mutations to outcome if its entry, which follows previous, is a logentry.Discontinuity.
 func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.Position, commitTime int64, outcome *registry.Outcome) error {
 	if previous.GetSequence() != l.inheritedSequence && time.Duration(commitTime-previous.GetCommitTime()) < minDiscontinuityInterval {
 		return nil
@@ -38,31 +37,22 @@ func (l *leader) recordDiscontinuity(reader registry.Reader, previous *logentry.
 	if err != nil {
 		return err
 	}
-	row.AddDiscontinuity(previous, commitTime)
-	value, err := row.MarshalVT()
-	outcome.Mutations = append(outcome.Mutations, &logentry.Mutation{Key: logentry.SingletonKey(logentry.KindDiscontinuities), Value: value})
-	return err
-}
-
-// checkSnapshotHistory stops the replica if a chunk of the leader's snapshot shows a history without the replica's committed
-// entries. The leader was then rolled back, and installing the snapshot could delete the only copy of a revocation.
-func (r *replica) checkSnapshotHistory(chunk *nodepb.SnapshotChunk) error {
-	own, key := r.committed.Load().GetPosition(), logentry.SingletonKey(logentry.KindDiscontinuities)
-	isExcluded := chunk.GetPosition().Excludes(own)
-	for _, row := range chunk.GetRows() {
-		if bytes.Equal(row.GetKey(), key) {
-			discontinuities, err := decodeDiscontinuities(row.GetValue())
-			if err != nil {
-				return err
-			}
-			isExcluded = isExcluded || discontinuities.Excludes(own)
+	if dropped := row.AddDiscontinuity(previous, commitTime); dropped != nil && topology.IsUpgraded(l.replica.store.options.Topology.Get()) {
+		kept := &logentry.DiscontinuitiesRow{Discontinuities: []*logentry.Discontinuity{dropped}}
+		if err := putDiscontinuities(outcome, logentry.DroppedDiscontinuityKey(dropped.GetSequence()), kept); err != nil {
+			return err
 		}
 	}
-	if !isExcluded || own.GetSequence() == 0 {
-		return nil
-	}
-	err := fmt.Errorf("the history of the leader's snapshot excludes the committed sequence=%d", own.GetSequence())
-	r.raft.MarkDiverged(err)
+	return putDiscontinuities(outcome, logentry.SingletonKey(logentry.KindDiscontinuities), row)
+}
+
+func isDiscontinuityKind(kind logentry.Kind) bool {
+	return kind == logentry.KindDiscontinuities || kind == logentry.KindDroppedDiscontinuity
+}
+
+func putDiscontinuities(outcome *registry.Outcome, key []byte, row *logentry.DiscontinuitiesRow) error {
+	value, err := row.MarshalVT()
+	outcome.Mutations = append(outcome.Mutations, &logentry.Mutation{Key: key, Value: value})
 	return err
 }
 

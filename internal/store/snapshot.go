@@ -78,12 +78,17 @@ func (r *replica) CreateSnapshotSink(raftState multiraft.AppliedState) (multiraf
 	if err := r.saveUnarchivedLog(); err != nil {
 		return nil, err
 	}
-	return &snapshotSink{replica: r, raftState: raftState}, nil
+	own, err := r.readOwnHistory()
+	if err != nil {
+		return nil, err
+	}
+	return &snapshotSink{replica: r, raftState: raftState, own: own}, nil
 }
 
 type snapshotSink struct {
 	replica   *replica
 	raftState multiraft.AppliedState
+	own       *ownHistory
 	// state and staged are set by the first chunk.
 	state  *storepb.AppliedState
 	staged *statedb.Import
@@ -108,7 +113,7 @@ func (s *snapshotSink) Write(encoded []byte) error {
 			return err
 		}
 	}
-	return s.replica.checkSnapshotHistory(&chunk)
+	return s.replica.checkSnapshotHistory(s.own, s.raftState.Index, &chunk)
 }
 
 func (s *snapshotSink) startImport(position *logentry.Position) (err error) {

@@ -52,6 +52,8 @@ type Options struct {
 	ReportBacklog func() *nodepb.BacklogReport
 	// ReportDisk returns ProbeResponse.Disk.
 	ReportDisk func() *nodepb.DiskReport
+	// CheckReplicaRedundant returns nil if one of storeIDs has the whole committed history of this store's replica of a shard's group.
+	CheckReplicaRedundant func(ctx context.Context, group uint32, storeIDs []uint64) error
 	// DescribeSpace returns ProbeResponse.Space.
 	DescribeSpace func() *nodepb.StoreSpace
 

@@ -102,7 +102,7 @@ func awaitsRemovedStore(view *clusterView, status multiraft.Status) bool {
 		slices.ContainsFunc(status.AwaitedStores, func(storeID uint64) bool { return view.stores[storeID].node == nil })
 }
 
-func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) error {
+func (m *Manager) removeMovedReplicas(ctx context.Context, view *clusterView) (keptErr error) {
 	for _, replica := range m.options.Host.Replicas() {
 		group, status := replica.Group(), replica.Status()
 		if awaitsRemovedStore(view, status) && !slices.Contains(view.groups[group].StoreIds, m.options.Self.StoreId) {
@@ -111,13 +111,19 @@ func (m *Manager) removeMovedReplicas(_ context.Context, view *clusterView) erro
 		if !hasMoved(view, m.options.Self.StoreId, status) || status.HasHistory() && m.options.DescribeShards()[group].HasUnarchivedLog {
 			continue
 		}
+		if group != MetadataGroup && status.HasHistory() {
+			if err := m.options.CheckReplicaRedundant(ctx, group, view.groups[group].StoreIds); err != nil {
+				keptErr = fmt.Errorf("group=%d: keeping a replica that has moved: %w", group, err)
+				continue
+			}
+		}
 		m.options.Logger.Info("removing a replica that has moved", "group", group)
 		if err := m.options.Host.RemoveReplica(group); err != nil {
 			return fmt.Errorf("group=%d: %w", group, err)
 		}
 		view = m.buildView() // A removal can take seconds.
 	}
-	return nil
+	return keptErr
 }
 
 // ListLaggingGroups returns the groups in which this store votes, and whose leader has not reported it as caught up.

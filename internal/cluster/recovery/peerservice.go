@@ -52,10 +52,14 @@ func (s *peerService) CompareHistory(_ context.Context, request *nodepb.CompareH
 		return nil, apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
 	}
 	missing, err := options.Store.FindMissingPositions(request.Positions)
+	response := &nodepb.CompareHistoryResponse{MissingPositions: missing}
+	if err == nil && request.Replica != nil {
+		response.Replica, err = options.Store.CompareReplica(request.Replica)
+	}
 	if err != nil {
 		return nil, apierror.New(reasonUnavailable, "compare history: %v", err)
 	}
-	return &nodepb.CompareHistoryResponse{MissingPositions: missing}, nil
+	return response, nil
 }
 
 func (s *peerService) ReadEpochStart(_ context.Context, request *nodepb.ReadEpochStartRequest) (*nodepb.ReadEpochStartResponse, error) {

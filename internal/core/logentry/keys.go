@@ -93,6 +93,9 @@ const (
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.
 	KindOrigin Kind = 0x40
+	// KindDroppedDiscontinuity is keyed by an 8-byte sequence, and holds a DiscontinuitiesRow with the one element that the
+	// KindDiscontinuities row has dropped for that entry. It is never changed or removed.
+	KindDroppedDiscontinuity Kind = 0x46
 	// KindDiscontinuities has no further key bytes and holds a DiscontinuitiesRow. It shows a rollback to whoever has
 	// an earlier position, also after the log has been truncated.
 	KindDiscontinuities Kind = 0x48
