@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -21,6 +22,14 @@ func (s *shard) getObservedHistory() (observedHistory, uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.observed, s.epoch
+}
+
+// hasFutureCommitTime reports whether a commit time was ahead of the clocks at the last message, or is ahead of now. That follows
+// their correction, and a replica's last commit time then does not show its age.
+func (s *shard) hasFutureCommitTime(now int64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.observed.latestCommitTime > min(now, s.messageTime.Latest)+2*int64(clock.MaxSkew)
 }
 
 func (w observedHistory) getPosition() *logentry.Position {

@@ -86,7 +86,7 @@ func (r *admittedRead) decompressDocument(document *[]byte) (err error) {
 func (r *admittedRead) readShard(ctx context.Context, target *shard, request *nodepb.ReadRequest) (*nodepb.ReadResponse, error) {
 	g := r.gateway
 	request.Shard, request.Principal = target.number, r.principal
-	if !request.GetStale() {
+	if !request.GetStale() || target.hasFutureCommitTime(g.options.MajorityTime.Read().Latest) {
 		barrier := make(sequenceQuery, 1)
 		target.submitBarrier(g.readClocks(), barrier)
 		var err error
