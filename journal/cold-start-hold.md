@@ -51,3 +51,45 @@ The wait of 5 s assumes that a running vault reaches the stores within it. A cop
 With three or four addresses of removed machines first in the list, stores that had returned to a backup accepted a revoked token 52 to 136 times, in 4 of 4 runs
 on real processes. With up to two, none of 5 runs did. Every seed now has its own goroutine, and the run with four silent seeds passes.
 A longer wait would only have raised the number of silent seeds that it takes.
+
+## The timeouts are gone
+
+Everything above describes release 61c3ceb4. Its timeouts, and its trust in any one voter, let revoked tokens be valid: see
+[the bug of the timeouts](bug-cold-start-timeouts.md) and [that of the lagging voter](bug-lagging-voter-ends-the-wait.md). A shard that cannot prove its history now refuses.
+
+| Option | Result |
+|---|---|
+| A configurable timeout | Not built. Every finite value fails open, and the default decides what most clusters do. |
+| A mark or seal ends the wait by itself | This was the plan, and two counterexamples ended it. The stores that a recovery has left out restart with valid marks. So do stores that are restored with their runtime directories, and those would have answered even beside a running vault, which 61c3ceb4 prevented. |
+| The marks of all voters together end it | Not built. It would keep a restart of every process independent of the vault, but has the second counterexample, and the first after a rebuild. |
+| A mark counts only after a short downtime | Not built. A test rolls back within 2 s, so the limit would be one more timeout that decides safety. |
+| **A mark counts beside one voter whose wait has ended** | Chosen. Left-out stores have all restarted, so none can be that voter. A process still restarts while a zone and the vault are both down. |
+| Every copy must report | Not built. One dead copy would block every power loss. |
+| A majority of the copies, at once | Not built. `TestStoresThatBootFromBackupsAcceptNoRevokedToken` has the revocation in one running copy, which need not report first. |
+| **A majority, and 7 s for the others** | Chosen. The 7 s exceed the longest permitted poll interval. They only delay the end of a wait, and never cause it. |
+| A majority of copies that were current at the stop | Not built. It would catch the only copy with a revocation staying silent, but a vault that lags at a power loss would need an operator, and a copy catches up before its age can be read. |
+| A wait in a cluster without a vault | Not built. Only an operator could end it, after every power loss. |
+
+A mark vouches for the disk, and not for the comparison. Two backups that have verified each other have valid marks after their next restart. So the replica's Raft record says that its wait has ended, and a verification
+that does not resume clears that in the same write.
+
+A voter's word is not enough either, because the waiting replica may not yet have what that voter has. The probe therefore returns the voter's committed position while the caller waits. The replica keeps the first one, since a follower
+of a busy shard may always lack the newest.
+
+Two kinds of history need no proof: an empty one that the store has bootstrapped, and the first state of an epoch, which an operator has just chosen. The second is what makes `trust-disk --without-vault` work. Before, that command
+ignored a shard with a quorum, and a new epoch served only because its wait timed out.
+
+A waiting leader now refuses writes, which a recovery might discard. Tests that need writes in a fork report empty vault copies to the stores.
+
+**Cost.** Seconds from the last start or resumption to the first valid check through a1, in three runs each, with three stores on four cores that other tests were using.
+
+| Event | 61c3ceb4, 6 shards | Now, 6 shards | 61c3ceb4, 60 shards | Now, 60 shards |
+|---|---|---|---|---|
+| Every store restarts, with the vault running | 0.4 to 0.8 | 0.4 to 0.5 | 0.5 to 0.6 | 0.5 to 0.6 |
+| Every store pauses for 4 s | 0.0 to 0.1 | 0.5 | 0.1 | 0.6 to 1.1 |
+| Every store restarts, with one copy down | 2.1 to 2.2 | 7.1 | 2.4 to 2.6 | 7.0 to 7.1 |
+| One of two running stores restarts, with the vault down | 0.2 to 0.4 | 0.2 to 0.3 | 0.5 to 0.6 | 0.2 to 0.3 |
+
+If most stores restart or pause while most copies are down, the shard now waits for the vault or an operator, where it served after 5 s.
+
+**Tests.** The tests `TestColdStartRule*` in `internal/store` cover each rule, and `TestHistoryTestsDetectRemovedRules` requires them to fail for each of 21 mutants.
