@@ -1110,8 +1110,10 @@ type DepositSealResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requested groups for which the called store has kept the nonce.
 	AcceptedGroups []uint32 `protobuf:"varint,1,rep,packed,name=accepted_groups,json=acceptedGroups,proto3" json:"accepted_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The called store would not answer a verification.
+	DiskStalled   bool `protobuf:"varint,2,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepositSealResponse) Reset() {
@@ -1149,6 +1151,13 @@ func (x *DepositSealResponse) GetAcceptedGroups() []uint32 {
 		return x.AcceptedGroups
 	}
 	return nil
+}
+
+func (x *DepositSealResponse) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
 }
 
 type LimitWitnessesRequest struct {
@@ -1205,7 +1214,9 @@ func (x *LimitWitnessesRequest) GetLimit() *WitnessLimit {
 }
 
 type LimitWitnessesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The called store could not store a limit.
+	DiskStalled   bool `protobuf:"varint,1,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1249,13 @@ func (x *LimitWitnessesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LimitWitnessesResponse.ProtoReflect.Descriptor instead.
 func (*LimitWitnessesResponse) Descriptor() ([]byte, []int) {
 	return file_internal_nodepb_raft_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LimitWitnessesResponse) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
 }
 
 // WitnessLimit is also a disk format. While a store may hold an active one, its sender seals the groups in which that
@@ -2011,13 +2029,15 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12DepositSealRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\">\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"a\n" +
 	"\x13DepositSealResponse\x12'\n" +
-	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\"\x81\x01\n" +
+	"\x0faccepted_groups\x18\x01 \x03(\rR\x0eacceptedGroups\x12!\n" +
+	"\fdisk_stalled\x18\x02 \x01(\bR\vdiskStalled\"\x81\x01\n" +
 	"\x15LimitWitnessesRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x123\n" +
-	"\x05limit\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05limit\"\x18\n" +
-	"\x16LimitWitnessesResponse\"\xb6\x01\n" +
+	"\x05limit\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05limit\";\n" +
+	"\x16LimitWitnessesResponse\x12!\n" +
+	"\fdisk_stalled\x18\x01 \x01(\bR\vdiskStalled\"\xb6\x01\n" +
 	"\fWitnessLimit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +

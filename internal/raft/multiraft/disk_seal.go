@@ -98,7 +98,7 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 	hasFailed := func(storeID uint64) bool {
 		stopTime := h.getPeer(storeID).stopTime.Load()
 		// A stalled disk takes a seal, but would delay the report that a reboot needs.
-		return (responses[storeID] == nil || h.hasStalledDisk(storeID)) && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
+		return (responses[storeID] == nil || responses[storeID].DiskStalled) && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
 	}
 	witnessIDs := map[*Replica]uint64{}
 	for _, r := range replicas {
@@ -175,7 +175,7 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 		return nil, err
 	}
 	h.getPeer(request.Header.FromStoreId).stopTime.Store(new(time.Now()))
-	response := new(nodepb.DepositSealResponse)
+	response := &nodepb.DepositSealResponse{DiskStalled: h.isStalled(h.health.Load())}
 	for _, group := range request.Groups {
 		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce) {
 			response.AcceptedGroups = append(response.AcceptedGroups, group)

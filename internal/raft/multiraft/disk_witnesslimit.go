@@ -159,11 +159,12 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 		return err
 	}
 	// A limit that is logged for a failed receiver would prevent seals for its whole outage, so a call without one comes first.
-	if limit.Active && h.hasStalledDisk(storeID) {
-		return status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", storeID)
-	}
-	if _, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active)); err != nil {
+	response, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active))
+	if err != nil {
 		return err
+	}
+	if limit.Active && response.DiskStalled {
+		return status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", storeID)
 	}
 	// After a cut, the receiver's own stream can take a whole connection timeout longer to reopen.
 	h.recordContact(h.getPeer(storeID), new(time.Now()))
@@ -197,7 +198,7 @@ func (s *service) LimitWitnesses(ctx context.Context, request *nodepb.LimitWitne
 			return nil, status.Errorf(codes.Unavailable, "store witness limit: %v", err)
 		}
 	}
-	return new(nodepb.LimitWitnessesResponse), nil
+	return &nodepb.LimitWitnessesResponse{DiskStalled: s.host.isStalled(s.host.health.Load())}, nil
 }
 
 // The limits are part of the incarnations' record. A stored one is immutable.

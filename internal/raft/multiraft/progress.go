@@ -70,7 +70,7 @@ func (h *Host) measureSlowPeers(voterIDs, memberIDs []uint64) {
 
 func (p *peer) getSlowTime() time.Duration { return time.Duration(p.slowTime.Load()) }
 
-// hasStalledDisk reports whether the peer's last report says so. Such a peer answers no request that needs its disk.
+// hasStalledDisk reports whether the peer's last report says so.
 func (h *Host) hasStalledDisk(storeID uint64) bool {
 	health := h.getPeer(storeID).health.Load()
 	return health != nil && h.isStalled(health)

@@ -146,7 +146,6 @@ func TestOrderlyRebootsBesideAStalledDiskNeedOnlyTheWitness(t *testing.T) {
 		c.stallDisk(c.stores[stalledID])
 		for _, storeID := range []uint64{2, otherID, 2} {
 			rebooted := c.stores[storeID]
-			waitUntil(t, "the stall is reported", func() bool { return rebooted.host.hasStalledDisk(stalledID) })
 			sealed := rebooted.getReplica()
 			rebooted.shutDownInOrder()
 			require.Equal(t, 2+otherID-storeID, sealed.record.Seal.GetWitnessStoreId())
