@@ -32,3 +32,8 @@ The search had no fixed seeds and stopped at 300. I ran each of the 44 mutants u
 | Every other | 3 of at most 12 |
 
 The cap is now 1,000 seeds, which costs nothing unless a mutant survives. At a third of the lowest measured rate, a search then fails once in 10^9 runs.
+
+## `tessaly verify` after a rebuild
+
+A rebuilt shard may refuse caller-chosen request IDs for 16 minutes, as documented, and the load chose all of its IDs. So the `recovery` checker failed. Resending under a new ID could apply a write twice. From the first `rebuild` on, the load instead
+starts each ID with its time, as the Go client does, and leaves a refused earlier write undecided. `TestShardThatHasLostRequestIDsAcceptsDatedOnes` covers the IDs.

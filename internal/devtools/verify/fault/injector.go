@@ -54,6 +54,8 @@ type Load interface {
 	WaitUntilArchived(ctx context.Context) error
 	// SuspendProcedures returns once no restore or other procedure of several writes runs. None starts before resume is called.
 	SuspendProcedures(ctx context.Context) (resume func(), err error)
+	// DateRequestIDs makes later writes acceptable to a shard that has lost request IDs.
+	DateRequestIDs()
 }
 
 // Injector runs episodes: it injects one to three faults, holds them, removes them and waits for recovery.

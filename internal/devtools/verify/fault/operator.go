@@ -153,6 +153,7 @@ func (i *Injector) rebuildCluster(ctx context.Context, _ string, injected *injec
 	if err := i.requireStep(ctx, history.AwaitRecovery, i.Load.WaitUntilArchived); err != nil {
 		return err
 	}
+	i.Load.DateRequestIDs()
 	if err := i.destroyNodes(ctx, injected, i.listNodes(devcluster.RoleGateway, "")); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (w *worker) issueAdminToken(ctx context.Context, account string, scopes []s
 	secret, id := client.GenerateToken(account, time.Now().Add(lifetime))
 	setUp, requestID := []client.Operation{
 		client.CreateAccount{Name: account, Scopes: scopes}, client.IssueToken{Account: account, TokenID: id, Scopes: scopes},
-	}, client.WithRequestID(w.generateValue())
+	}, client.WithRequestID(w.generateRequestID())
 	return credential{account, id, secret}, w.retry(ctx, writeTimeout, func(ctx context.Context) error {
 		_, err := pick(w, w.gateways).leaseClient.WriteBatch(ctx, setUp, requestID)
 		return err

@@ -88,7 +88,7 @@ func (r *adminRace) writeEverywhere(ctx context.Context, maxDelay time.Duration)
 			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+r.token.secret), longTimeout)
 			defer cancel()
 			event := &history.Event{Kind: history.UseAdminToken, Node: destination.name, Protocol: protocol, Request: r.buildSubject(), Start: r.recorder.Now()}
-			operation, sendUnary := buildOperation(history.CreateAccount, history.Request{ID: r.generateValue(), Account: r.prefix + r.generateValue()})
+			operation, sendUnary := buildOperation(history.CreateAccount, history.Request{ID: r.generateRequestID(), Account: r.prefix + r.generateValue()})
 			var err error
 			if protocol == "unary" {
 				_, err = sendUnary(ctx, destination.registry)

@@ -84,7 +84,7 @@ func (w *worker) writeToken(ctx context.Context, kind history.Kind, token creden
 // repeatOAuthRevocation repeats a revocation on random gateways until one acknowledges it. The attempts have one effect, so the
 // history gives them one request ID.
 func (w *worker) repeatOAuthRevocation(ctx context.Context, request history.Request, secret string) {
-	request.ID = w.generateValue()
+	request.ID = w.generateRequestID()
 	candidates := slices.DeleteFunc(slices.Clone(w.gateways), func(candidate *gateway) bool { return candidate.httpAddress == "" })
 	_ = w.retry(ctx, writeTimeout, func(ctx context.Context) error { // The history has the errors.
 		destination := pick(w, candidates)
@@ -97,7 +97,7 @@ func (w *worker) repeatOAuthRevocation(ctx context.Context, request history.Requ
 
 // repeatWriteBySecret repeats writeBySecret on random gateways while its outcome is unknown, and reports whether it committed.
 func (w *worker) repeatWriteBySecret(ctx context.Context, kind history.Kind, request history.Request, secret string) bool {
-	request.ID = w.generateValue()
+	request.ID = w.generateRequestID()
 	for sender := *w; ; sender.primary = pick(w, w.gateways) {
 		if outcome := sender.writeBySecret(ctx, kind, request, secret).Outcome; outcome != history.Unknown || !w.pause(ctx, retryInterval) {
 			return outcome == history.OK

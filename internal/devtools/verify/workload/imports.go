@@ -43,7 +43,7 @@ func (w *worker) writeBySecret(ctx context.Context, kind history.Kind, request h
 	defer cancel()
 	isRepeatable := request.ID != ""
 	if !isRepeatable {
-		request.ID = w.generateValue()
+		request.ID = w.generateRequestID()
 	}
 	event := &history.Event{Kind: kind, Node: w.primary.name, Protocol: protocolClient, Request: request, Start: w.recorder.Now()}
 	var result client.WriteResult

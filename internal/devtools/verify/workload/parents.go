@@ -93,7 +93,7 @@ func (w *worker) runParentRound(ctx context.Context) {
 
 // commit repeats an operation under one request ID until it has committed or ctx ends.
 func (r *parentRound) commit(ctx context.Context, operation client.Operation) error {
-	requestID := r.generateValue()
+	requestID := r.generateRequestID()
 	return r.retry(ctx, longTimeout, func(ctx context.Context) error {
 		_, err := pick(r.worker, r.gateways).leaseClient.Write(ctx, operation, client.WithRequestID(requestID))
 		return err

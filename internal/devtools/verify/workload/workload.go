@@ -65,6 +65,8 @@ type Workload struct {
 	earlierChildren childList
 	valueCount      atomic.Uint64
 	workerCount     atomic.Uint64
+	// datesRequestIDs is set by DateRequestIDs.
+	datesRequestIDs atomic.Bool
 }
 
 // New returns a workload that has sent nothing. The caller closes it.

@@ -14,6 +14,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/devtools/verify/history"
 )
 
@@ -27,6 +28,8 @@ const (
 	// repeatPercent of the decided writes are sent again, to test their request ID.
 	repeatPercent = 5
 
+	lostRequestIDsMessage = "a recovery has lost request IDs"
+
 	attemptTimeKey = "tessaly-attempt-time-unix-nanos"
 	// expiredAttemptAge is just above the documented limit of one minute.
 	expiredAttemptAge      = 61 * time.Second
@@ -36,7 +39,7 @@ const (
 // write repeats a write under one request ID until it is decided or ctx ends, and returns the last attempt.
 // After each attempt without a decision, it gives up with a probability of abandonPercent.
 func (w *worker) write(ctx context.Context, kind history.Kind, request history.Request, abandonPercent int) *history.Event {
-	request.ID = w.generateValue()
+	request.ID = w.generateRequestID()
 	protocol := pick(w, []string{protocolGRPC, protocolBatch, protocolClient})
 	if w.primary.name == history.FailoverClient {
 		protocol = protocolClient
@@ -51,7 +54,9 @@ func (w *worker) write(ctx context.Context, kind history.Kind, request history.R
 			}
 			return attempt
 		}
-		if w.hasChance(abandonPercent) || !w.pause(ctx, retryInterval) {
+		// A write that was sent before a rebuild may stay undecided for longer than any wait of the run.
+		isUndecidable := w.datesRequestIDs.Load() && strings.Contains(attempt.Detail, lostRequestIDsMessage)
+		if isUndecidable || w.hasChance(abandonPercent) || !w.pause(ctx, retryInterval) {
 			return attempt
 		}
 	}
@@ -62,7 +67,7 @@ func (w *worker) sendExpiredAttempt(ctx context.Context) {
 	account := w.buildPrivatePrefix("delayed") + w.generateValue()
 	w.accounts.addAccount(account, false)
 	request := w.buildRequest(history.CreateAccount, account)
-	request.ID, request.AttemptTime = w.generateValue(), w.recorder.Now().Add(-expiredAttemptAge)
+	request.ID, request.AttemptTime = w.generateRequestID(), w.recorder.Now().Add(-expiredAttemptAge)
 	w.attemptWrite(ctx, pick(w, w.gateways), pick(w, []string{protocolGRPC, protocolBatch}), history.CreateAccount, request)
 }
 
@@ -200,4 +205,15 @@ func sendWrite(ctx context.Context, registry tessalyv1.RegistryServiceClient, pr
 		return nil, err
 	}
 	return response.Results[0], nil
+}
+
+// DateRequestIDs makes later request IDs start with their time, like those of the Go client. A shard whose rebuild has lost request
+// IDs refuses all others for minutes.
+func (w *Workload) DateRequestIDs() { w.datesRequestIDs.Store(true) }
+
+func (w *Workload) generateRequestID() string {
+	if w.datesRequestIDs.Load() {
+		return requestid.Generate() + "-" + w.generateValue()
+	}
+	return w.generateValue()
 }
