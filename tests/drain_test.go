@@ -1,6 +1,8 @@
 package tests
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,7 +84,53 @@ func TestGatewayThatIsNotReadyEndsItsConnections(t *testing.T) {
 	}
 }
 
-// The forwarder has no health check, and the client repeats no POST.
+// quietPeriod is the time without a request after which a stopping gateway closes its idle connections.
+const quietPeriod = 700 * time.Millisecond
+
+// busyConnections is an http.RoundTripper that uses each of its transports in turn, so that a closed loop leaves no connection idle.
+// No server can keep its close from crossing a request. So a request is repeated if its connection may have been idle for
+// quietPeriod, which takes a starved test process.
+type busyConnections chan *busyConnection
+
+type busyConnection struct {
+	*http.Transport
+	lastSendTime time.Time
+}
+
+func newBusyConnections(template *http.Transport) busyConnections {
+	connections := make(busyConnections, proxySenderCount)
+	for range proxySenderCount {
+		transport := template.Clone()
+		transport.MaxConnsPerHost = 1
+		if transport.ForceAttemptHTTP2 {
+			transport.TLSClientConfig.NextProtos = []string{"h2"}
+		}
+		// The kernel resets a connection that is in the accept queue when the port closes. It has carried no request.
+		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialer := tls.Dialer{Config: transport.TLSClientConfig}
+			if connection, err := dialer.DialContext(ctx, network, address); err == nil {
+				return connection, nil
+			}
+			return dialer.DialContext(ctx, network, address)
+		}
+		connections <- &busyConnection{Transport: transport, lastSendTime: time.Now()}
+	}
+	return connections
+}
+
+func (b busyConnections) RoundTrip(request *http.Request) (*http.Response, error) {
+	connection := <-b
+	defer func() { b <- connection }()
+	previousSendTime := connection.lastSendTime
+	connection.lastSendTime = time.Now()
+	response, err := connection.RoundTrip(request)
+	if err != nil && time.Since(previousSendTime) >= quietPeriod {
+		return connection.RoundTrip(request)
+	}
+	return response, err
+}
+
+// The forwarder has no health check, and the client repeats no POST on a connection that it keeps busy.
 func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	secret := c.createAccountWithToken(ledgerAccount).Token
@@ -91,7 +140,8 @@ func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
 	for _, isHTTP2 := range []bool{false, true} {
 		caller := c.openProtocolCaller("a1", c.getOperatorFiles())
 		transport := caller.httpClient.Transport.(*http.Transport)
-		caller.baseURL, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = "https://"+startForwarder(t, &target), isHTTP2, 100
+		caller.baseURL, transport.ForceAttemptHTTP2 = "https://"+startForwarder(t, &target), isHTTP2
+		caller.httpClient.Transport = newBusyConnections(transport)
 		loads = append(loads, startProxyLoad(caller, "/v1/auth", secret))
 	}
 	var failureCounts []int64
@@ -106,6 +156,8 @@ func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
 	}
 }
 
+const proxySenderCount = 8
+
 // proxyLoad sends checks through a proxy on several connections.
 type proxyLoad struct {
 	successCount, failureCount atomic.Int64
@@ -118,7 +170,7 @@ func startProxyLoad(user protocolCaller, path, secret string) *proxyLoad {
 	load := new(proxyLoad)
 	var isStopped atomic.Bool
 	var senders sync.WaitGroup
-	for range 8 {
+	for range proxySenderCount {
 		senders.Go(func() {
 			for !isStopped.Load() && user.c.ctx.Err() == nil {
 				if result, err := user.trySend(http.MethodPost, path, "", "Authorization", "Bearer "+secret); err == nil && result.statusCode == http.StatusOK {

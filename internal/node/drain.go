@@ -93,16 +93,19 @@ func (d *drainer) run(ctx context.Context) {
 // stopHTTP returns when the callers have moved away and their requests have ended, or soon after ctx ends. It needs run,
 // and a node that is no longer ready.
 func (d *drainer) stopHTTP(ctx context.Context, httpServer *httpserver.Server, listener net.Listener) {
-	d.waitForQuiet(maxLameDuckPeriod)
+	lameDuckCtx, cancel := context.WithTimeout(ctx, maxLameDuckPeriod)
+	defer cancel()
+	d.waitForQuiet(lameDuckCtx)
 	// A caller that has not moved finds the port closed before it loses its connections, so it can connect elsewhere.
 	_ = listener.Close() // It fails only if it is closed already.
 	d.isClosing.Store(true)
-	d.waitForQuiet(httpQuietPeriod)
+	// Each connection now ends after one response. Shutdown closes the idle ones, which would cross a slow caller's next request.
+	d.waitForQuiet(ctx)
 	_ = httpServer.Shutdown(ctx) // The caller closes what is left.
 }
 
-func (d *drainer) waitForQuiet(timeout time.Duration) {
-	for start := time.Now(); time.Since(start) < timeout; time.Sleep(drainPollInterval) {
+func (d *drainer) waitForQuiet(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(drainPollInterval) {
 		if !d.hasRequest.Load() && time.Since(*d.lastRequestTime.Load()) >= httpQuietPeriod {
 			return
 		}
