@@ -101,9 +101,9 @@ func runRecoveryAccept(ctx context.Context, app *application, recovery tessalyv1
 	}
 	stated := newRecoveryOutput(shards)
 	if time.Time(stated.MissingSince).Before(options.missingSince) {
-		return fmt.Errorf("writes may be missing since %s, which is before --missing-since=%s; nothing changed", stated.MissingSince, timestamp(options.missingSince))
+		return fmt.Errorf("writes may be missing since %s, which is before --missing-since=%s; nothing changed", formatLossStart(stated.MissingSince), timestamp(options.missingSince))
 	}
-	if err := app.confirm(ctx, "Accept that tokens revoked between %s and %s may become valid again?", stated.MissingSince, stated.MissingUntil); err != nil {
+	if err := app.confirm(ctx, "Accept that tokens revoked between %s and %s may become valid again?", formatLossStart(stated.MissingSince), stated.MissingUntil); err != nil {
 		return err
 	}
 	usesVault := opensEpoch && !options.withoutVault && cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +34,13 @@ func TestAcceptanceGetsMinutesToMergeUnlessATimeoutIsGiven(t *testing.T) {
 	mock.runLocked(func() { require.Greater(t, mock.acceptanceTimeout, time.Minute) })
 	runAccept("--timeout", "1m")
 	mock.runLocked(func() { require.LessOrEqual(t, mock.acceptanceTimeout, time.Minute) })
+}
+
+func TestUnknownStartOfALossIsNotPrintedAsATime(t *testing.T) {
+	shards := []*tessalyv1.ShardRecovery{{MissingSince: timestamppb.New(time.Unix(0, 0)), MissingUntil: timestamppb.Now()}}
+	var output strings.Builder
+	require.NoError(t, (&application{stdout: &output}).printRecovery(shards))
+	require.Contains(t, output.String(), "Writes between an unknown time and")
+	require.True(t, newRecoveryOutput(shards).IsStartUnknown)
+	require.False(t, newRecoveryOutput(nil).IsStartUnknown)
 }

@@ -20,6 +20,8 @@ type recoveryOutput struct {
 	MissingSince timestamp             `json:"missing_since"`
 	MissingUntil timestamp             `json:"missing_until"`
 	Shards       []shardRecoveryOutput `json:"shards"`
+	// IsStartUnknown is set if MissingSince is only a lower bound that precedes every write.
+	IsStartUnknown bool `json:"missing_since_unknown,omitempty"`
 }
 
 type shardRecoveryOutput struct {
@@ -54,7 +56,18 @@ func newRecoveryOutput(shards []*tessalyv1.ShardRecovery) recoveryOutput {
 			PendingCopies: shard.PendingCopies, AwaitedStores: shard.AwaitedStores,
 		}
 	})
+	result.IsStartUnknown = isLossStartUnknown(result.MissingSince)
 	return result
+}
+
+// isLossStartUnknown reports whether the stores could not tell where their history diverged.
+func isLossStartUnknown(missingSince timestamp) bool { return time.Time(missingSince).Unix() == 0 }
+
+func formatLossStart(missingSince timestamp) string {
+	if isLossStartUnknown(missingSince) {
+		return "an unknown time"
+	}
+	return missingSince.String()
 }
 
 func (app *application) printRecovery(shards []*tessalyv1.ShardRecovery) error {
@@ -65,10 +78,10 @@ func (app *application) printRecovery(shards []*tessalyv1.ShardRecovery) error {
 			return
 		}
 		printTable(output, []string{"SHARD", "STATE", "SOURCE", "MISSING SINCE", "ACCEPTED BY", "PROBLEM"}, convertAll(result.Shards, func(shard shardRecoveryOutput) []string {
-			return []string{fmt.Sprint(shard.Shard), shard.State, shard.Source, shard.MissingSince.String(), shard.AcceptedBy, shard.Problem}
+			return []string{fmt.Sprint(shard.Shard), shard.State, shard.Source, formatLossStart(shard.MissingSince), shard.AcceptedBy, shard.Problem}
 		}))
 		if result.MissingUntil.String() != "" {
-			fmt.Fprintf(output, "\nWrites between %s and %s may be lost, revocations included.\n", result.MissingSince, result.MissingUntil)
+			fmt.Fprintf(output, "\nWrites between %s and %s may be lost, revocations included.\n", formatLossStart(result.MissingSince), result.MissingUntil)
 			fmt.Fprintf(output, "Checks of older accounts' tokens are refused. Repeat the revocations of that interval, then run:\n  tessaly recovery accept --missing-since %s\n", result.MissingSince)
 		}
 		if names := collectNames(shards, (*tessalyv1.ShardRecovery).GetAwaitedStores); len(names) > 0 {

@@ -19,8 +19,6 @@ import (
 const (
 	maxCachedPrincipals = 100_000
 	principalsPerCall   = 5000
-	// otherCopiesTimeout bounds the wait for further copies after an incomplete answer.
-	otherCopiesTimeout = 2 * time.Second
 )
 
 var errUnknownPrincipal = errors.New("the vault's history has neither a write of it nor its token")
@@ -30,10 +28,12 @@ type principalAccounts struct {
 	vault    *vaultClient
 	timeout  time.Duration
 	accounts map[string]string
+	// otherCopiesTimeout bounds the wait for further copies after an incomplete answer.
+	otherCopiesTimeout time.Duration
 }
 
 func newPrincipalAccounts(vault *vaultClient, timeout time.Duration) *principalAccounts {
-	return &principalAccounts{vault: vault, timeout: timeout, accounts: map[string]string{}}
+	return &principalAccounts{vault: vault, timeout: timeout, accounts: map[string]string{}, otherCopiesTimeout: 2 * time.Second}
 }
 
 // load looks up the principals that are not cached. The accounts only annotate other output, so it ignores a failure.
@@ -62,7 +62,7 @@ func (p *principalAccounts) findAccounts(ctx context.Context, principals []strin
 		mutex.Lock()
 		defer mutex.Unlock()
 		if maps.Copy(accounts, found.GetAccounts()); err == nil && len(accounts) < len(principals) {
-			time.AfterFunc(otherCopiesTimeout, cancel)
+			time.AfterFunc(p.otherCopiesTimeout, cancel)
 			return none, errUnknownPrincipal
 		}
 		return none, err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-faster/jx"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -52,7 +53,7 @@ func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 		if err := matchPathParameters(message.ProtoReflect(), body.(*meteredBody).pathParameters); err != nil {
 			return err
 		}
-		return refuseExplicitZeros(jx.DecodeBytes(encoded), message.ProtoReflect())
+		return unwrapCallbackError(refuseExplicitZeros(jx.DecodeBytes(encoded), message.ProtoReflect()))
 	})
 }
 
@@ -86,6 +87,14 @@ func matchPathParameters(message protoreflect.Message, pathParameters map[string
 		}
 	}
 	return nil
+}
+
+// unwrapCallbackError removes the prefix that package jx adds to a visitor's error at each level of nesting.
+func unwrapCallbackError(err error) error {
+	for err != nil && strings.HasPrefix(err.Error(), "callback: ") {
+		err = errors.Unwrap(err)
+	}
+	return err
 }
 
 // refuseExplicitZeros consumes the JSON value that message was decoded from.

@@ -43,6 +43,7 @@ func TestIgnoredInputIsRefused(t *testing.T) {
 			response := (&mockGateway{}).serve(t, request.method, request.target, body)
 			require.Equal(t, http.StatusBadRequest, response.Code, request.target)
 			require.Contains(t, response.Body.String(), request.expectedMessage, request.target)
+			require.NotContains(t, response.Body.String(), "callback:", request.target)
 		}
 	}
 }
