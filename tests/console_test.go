@@ -68,12 +68,16 @@ func TestConsoleApprovesTheJobThatItShows(t *testing.T) {
 	c.commitWrite(client.UpdateAccount{Name: "shop/old", Scopes: &[]string{"read"}})
 	c.commitWrite(client.CreateAccount{Name: "team/new"})
 	c.commitWrite(client.CreateAccount{Name: "other/new"})
+	thief, writeAsThief := c.createWriter("admin/thief")
+	afterTheft := writeAsThief(client.CreateAccount{Name: "stolen/a", Scopes: []string{"root"}}).CommitTime
+	c.commitWrite(client.UpdateAccount{Name: "stolen/a", Scopes: &[]string{"read"}})
+	writeAsThief(client.UpdateAccount{Name: "stolen/a", Disabled: new(true)})
 
 	c.runBrowserScenario("console_restore.mjs", map[string]func(){
 		"write-before-opening": func() { c.commitWrite(client.CreateAccount{Name: "shop/before"}) },
 		"write-after-opening":  func() { c.commitWrite(client.CreateAccount{Name: "shop/after"}) },
 	}, "CONSOLE_URL="+c.runner.startConsole(), "LIVE_CONSOLE_URL="+c.liveRunner.startConsole(), "VAULT_CONSOLE_URL="+c.vaultRunner.startConsole(),
-		"TARGET_TIME="+formatTime(target))
+		"TARGET_TIME="+formatTime(target), "THIEF="+thief, "AFTER_THEFT_TIME="+formatTime(afterTheft))
 
 	require.Equal(t, []string{"shop/after", "shop/old"}, c.listAccountNames("shop/"))
 	require.Empty(t, c.listAccountNames("team/"))

@@ -1,6 +1,17 @@
 // Checks that the console approves exactly the job that it shows, with both profiles and with each single one.
 await runScenario(async () => {
-  const { CONSOLE_URL, LIVE_CONSOLE_URL, VAULT_CONSOLE_URL, TARGET_TIME } = process.env;
+  const { CONSOLE_URL, LIVE_CONSOLE_URL, VAULT_CONSOLE_URL, TARGET_TIME, THIEF, AFTER_THEFT_TIME } = process.env;
+  await page.goto(CONSOLE_URL);
+  await fillForm('plan-form', { to: AFTER_THEFT_TIME, prefix: 'stolen/', principals: THIEF });
+  await clickButton('Plan');
+  await clickButton('Open this restore');
+  await waitForText('job', 'Accept that undone writes');
+  assert.ok(await page.$eval(selectButton('Approve'), (button) => button.disabled));
+  await page.click('#job [name=accept-reinstated-writes]');
+  await clickButton('Approve');
+  await waitForText('job', 'is finished');
+
+  await page.goto('about:blank');
   await page.goto(CONSOLE_URL);
   await fillForm('plan-form', { to: TARGET_TIME });
   await clickButton('Plan');
