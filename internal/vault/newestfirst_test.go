@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
@@ -85,4 +89,26 @@ func TestRefillOfTheNewestHistoryResumesAfterEachRestart(t *testing.T) {
 	slices.Reverse(days)
 	require.True(t, slices.IsSorted(days[:len(days)-1]), "days=%v", days)
 	h.requireArchivedStates("b1")
+}
+
+func TestRefilledCopyExpiresItsHistoryWithTheOthers(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1", "b1")
+	h.archiveDays(10)
+	h.start("b1")
+	h.waitUntilRestorableFromStart("b1")
+	_, err := h.getClient("a1").ConfirmClock(t.Context(), &vaultv1.ConfirmClockRequest{Time: timestamppb.New(h.clock.Now())})
+	require.NoError(t, err)
+	h.clock.Advance(10 * 24 * time.Hour)
+	h.write(1)
+	assertFirstDaysExpired := func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		intervals := status.GetShards()[0].GetRestorableIntervals()
+		if assert.NotEmpty(t, intervals) {
+			assert.Greater(t, intervals[0].GetStart().AsTime().UnixNano(), h.getCommitTime(0, 3*entriesPerDay))
+		}
+	}
+	h.waitUntil("a1", assertFirstDaysExpired)
+	// That is two periods of the maintenance.
+	time.Sleep(240 * h.configs["b1"].FlushInterval.Duration)
+	status := h.waitUntilArchived("b1")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assertFirstDaysExpired(t, status) })
 }
