@@ -42,5 +42,7 @@ func TestFailedReadReportsTheExactGapInEveryCopy(t *testing.T) {
 			assert.Equal(t, []gap{{0, entriesMissing, 11, 20, true}, {0, imageMissing, 21, 30, true}}, listGaps(status))
 			assert.Empty(t, status.GetAlarms())
 		})
+		online, offline := h.countDamage(name)
+		require.Equal(t, []int{1, 1}, []int{online, offline}, "a loss that a read has recorded is still damage")
 	}
 }

@@ -54,6 +54,11 @@ func TestOtherChainWithLessHistoryNeedsAcceptance(t *testing.T) {
 		f.options.AcceptsLostManifests = true
 		f.open()
 		f.requireState(15)
+		// The accepted loss is damage until it is refilled.
+		for _, gap := range f.shard.ListGaps() {
+			require.NotEmpty(t, f.verifyOffline().Damage)
+			f.backfill(gap)
+		}
 		f.requireIntact()
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
+var errUnrepairedLoss = errors.New("the object was found damaged earlier, and its content has not been replaced")
+
 // lostHistory is what a shard has learned about its lost manifests. mutex serializes RetryLostObjects, and is locked
 // before maintenanceMutex.
 type lostHistory struct {
@@ -46,8 +48,13 @@ func (c lostContent) isMissingFrom(state *vaultpb.ShardState) bool {
 	if c.imageID == 0 {
 		return slices.ContainsFunc(listGaps(state), func(gap Gap) bool { return gap.overlapsContent(c) })
 	}
-	_, err := findBase(state, c.last)
-	return err != nil && findExtent(state, c.last) != nil
+	return lacksBase(state, c.last)
+}
+
+// lacksBase reports whether sequence is archived, but not restorable.
+func lacksBase(state *vaultpb.ShardState, sequence uint64) bool {
+	_, err := findBase(state, sequence)
+	return err != nil && findExtent(state, sequence) != nil
 }
 
 // retryResult says which history the lost manifests of state may still supply.
@@ -72,7 +79,7 @@ func (s *Shard) RetryLostObjects(ctx context.Context) error {
 			if manifest, err = s.options.readManifest(ctx, s.number, number); err == nil {
 				content, isKnown, err = describeContent(manifest.GetSegment()), true, s.recoverEntries(ctx, manifest)
 			} else if !isKnown && isFailedRead(err) {
-				content = s.estimateContent(ctx, lost)
+				content = s.options.estimateContent(ctx, s.number, s.GetState(), lost)
 			}
 		}
 		if isFailedRead(err) {
@@ -110,17 +117,17 @@ func listLostManifests(state *vaultpb.ShardState) iter.Seq2[*vaultpb.NumberRange
 }
 
 // estimateContent bounds the entries of a range of unreadable manifests by the states before and after it.
-func (s *Shard) estimateContent(ctx context.Context, lost *vaultpb.NumberRange) lostContent {
-	after := s.GetState()
+func (o *Options) estimateContent(ctx context.Context, shard uint32, state *vaultpb.ShardState, lost *vaultpb.NumberRange) lostContent {
+	after := state
 	content := lostContent{last: getHead(after).GetSequence(), isEstimate: true}
-	if next, err := s.options.readManifest(ctx, s.number, lost.GetLast()+1); err == nil {
+	if next, err := o.readManifest(ctx, shard, lost.GetLast()+1); err == nil {
 		after, content.last = next.GetState(), getHead(next.GetState()).GetSequence()
 		// A node that could not read its newest manifests has continued from an earlier head.
 		if next.GetPreviousNumber() < lost.GetLast() {
 			content.last++
 		}
 	}
-	if previous, err := s.options.readManifest(ctx, s.number, lost.GetFirst()-1); err == nil {
+	if previous, err := o.readManifest(ctx, shard, lost.GetFirst()-1); err == nil {
 		content.after = getHead(previous.GetState()).GetSequence()
 		for _, gap := range slices.Backward(listGaps(previous.GetState())) {
 			if isBackfilled := !slices.ContainsFunc(listGaps(after), gap.HasSameBounds); isBackfilled {
@@ -129,6 +136,29 @@ func (s *Shard) estimateContent(ctx context.Context, lost *vaultpb.NumberRange) 
 		}
 	}
 	return content
+}
+
+// listUnrepairedLosses returns the objects that were signed as lost, and whose content state still lacks.
+func (o *Options) listUnrepairedLosses(ctx context.Context, shard uint32, state *vaultpb.ShardState) (losses []Damage, err error) {
+	estimates := map[*vaultpb.NumberRange]lostContent{}
+	for lost, number := range listLostManifests(state) {
+		object, content := o.formatManifestName(shard, number), estimates[lost]
+		switch manifest, err := o.readManifest(ctx, shard, number); {
+		case err == nil && manifest.GetSegment() == nil:
+			continue
+		case err == nil:
+			object, content = locateSegmentObject(manifest.GetSegment()).Name, describeContent(manifest.GetSegment())
+		case !isDamage(err):
+			return nil, err
+		case !content.isEstimate:
+			content = o.estimateContent(ctx, shard, state, lost)
+			estimates[lost] = content
+		}
+		if content.isMissingFrom(state) || content.isEstimate && lacksBase(state, content.last) {
+			losses = append(losses, Damage{Manifest: number, Object: object, Err: errUnrepairedLoss})
+		}
+	}
+	return losses, nil
 }
 
 // maySupply reports whether an object that could not be read, or has not been retried yet, may have matching content.

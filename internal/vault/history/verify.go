@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ type Verification struct {
 	LastManifest               uint64
 	Head                       *logentry.Position
 	SegmentCount, SegmentBytes int64
-	// Damage lists the objects that no earlier verification has recorded as lost.
+	// Damage lists the objects that fail verification, and then those recorded as lost whose content is still missing.
 	Damage []Damage
 	// Gaps includes those that Damage causes.
 	Gaps []Gap
@@ -111,11 +112,15 @@ func (a *auditor) verifyChain(ctx context.Context, last uint64) (Verification, e
 	if err := a.run(ctx, a.state.GetFirstManifest(), last); err != nil {
 		return Verification{}, fmt.Errorf("verify: shard=%d: %w", a.shard, err)
 	}
+	losses, err := a.options.listUnrepairedLosses(ctx, a.shard, a.state)
+	if err != nil {
+		return Verification{}, fmt.Errorf("verify: shard=%d: %w", a.shard, err)
+	}
 	intact := proto.CloneOf(a.state)
 	a.removeDamage(intact)
 	return Verification{
 		Shard: a.shard, LastManifest: last, Head: getHead(intact), SegmentCount: a.segmentCount, SegmentBytes: a.segmentBytes,
-		Damage: a.damage, Gaps: listGaps(intact),
+		Damage: slices.Concat(a.damage, losses), Gaps: listGaps(intact),
 	}, nil
 }
 
@@ -142,7 +147,7 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 	now, _ := v.chain.guard.Observe()
 	locks, selectAll := audit.checkLocks(ctx, now, true), func(*intervalFile) bool { return true }
 	result, err := audit.verifyChain(ctx, last)
-	if result.RepairedIndexRecords = repairedCount; err == nil && len(result.Damage) > 0 {
+	if result.RepairedIndexRecords = repairedCount; err == nil && len(audit.damage) > 0 {
 		err = v.recordDamage(ctx, audit)
 	}
 	if err == nil {

@@ -794,7 +794,7 @@ type ShardVerification struct {
 	Hash             []byte `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	SegmentCount     int64  `protobuf:"varint,5,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	SegmentBytes     int64  `protobuf:"varint,6,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
-	// The damaged objects that no earlier verification has recorded.
+	// The damaged objects. One that was found earlier is listed until its content has been replaced or has expired.
 	Damage []*Damage `protobuf:"bytes,7,rep,name=damage,proto3" json:"damage,omitempty"`
 	// Every gap, those that the damage causes included.
 	Gaps                 []*Gap `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
