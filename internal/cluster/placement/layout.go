@@ -79,7 +79,7 @@ func PlanCluster(clusterID string, nodes []*nodepb.Node, shardCount, votersPerZo
 	slices.SortFunc(planned.Nodes, compareNames)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	placeNextGroup := func() *nodepb.GroupPlacement {
-		storeIDs := placeGroup(planned.Nodes, GetVotersPerZone(planned), 0, replicaCounts, leaderCounts)
+		storeIDs := placeGroup(planned.Nodes, GetVotersPerZone(planned), nil, replicaCounts, leaderCounts)
 		return &nodepb.GroupPlacement{StoreIds: storeIDs, BootstrapStoreIds: slices.Clone(storeIDs)}
 	}
 	for range shardCount {
@@ -89,11 +89,11 @@ func PlanCluster(clusterID string, nodes []*nodepb.Node, shardCount, votersPerZo
 	return planned, nil
 }
 
-// placeGroup picks the least loaded stores for a new or re-formed group, and adds them to the counts. The first one, which
-// starts the group, is firstID, or if that is zero the one that starts the fewest groups.
-func placeGroup(nodes []*nodepb.Node, votersPerZone int, firstID uint64, replicaCounts, firstCounts map[uint64]int) []uint64 {
-	storeIDs := mapZones(nodes).fillPlacement([]uint64{firstID}, listUsableStores(nodes), votersPerZone, replicaCounts)
-	if firstID == 0 {
+// placeGroup picks keptIDs and then the least loaded stores for a new or re-formed group, and adds them to the counts. The first
+// one, which starts the group, is the first of keptIDs, or without those the one that starts the fewest groups.
+func placeGroup(nodes []*nodepb.Node, votersPerZone int, keptIDs []uint64, replicaCounts, firstCounts map[uint64]int) []uint64 {
+	storeIDs := mapZones(nodes).fillPlacement(keptIDs, listUsableStores(nodes), votersPerZone, replicaCounts)
+	if len(keptIDs) == 0 {
 		slices.SortStableFunc(storeIDs, func(a, b uint64) int { return cmp.Compare(firstCounts[a], firstCounts[b]) })
 	}
 	for _, storeID := range storeIDs {

@@ -34,9 +34,21 @@ type Recovery struct {
 type LostGroup struct {
 	// SurvivorID is the store with the newest replica, or zero.
 	SurvivorID uint64
+	// HolderIDs are the stores with a replica, newest log first. Unless the placement is kept, they are preferred as voters.
+	HolderIDs []uint64
 	// The remaining fields are those of nodepb.PendingRecovery.
 	AwaitsVault, IsTrusted, RequiresNewestLog bool
 	ContradictedTime                          int64
+}
+
+// listKeptStores returns the survivor, and then the holders that are not draining. Whether a holder's replica stays is decided
+// when it joins the epoch, by the hashes of the histories.
+func (g LostGroup) listKeptStores(reachable []*nodepb.Node) []uint64 {
+	if g.SurvivorID == 0 {
+		return nil
+	}
+	drainingIDs := subtractIDs(g.HolderIDs, listUsableStores(reachable))
+	return append([]uint64{g.SurvivorID}, subtractIDs(g.HolderIDs, drainingIDs)...)
 }
 
 // NewUnplacedTopology returns the topology of a cluster that has lost every node.
@@ -95,7 +107,7 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 				return nil, apierror.New(reasonPrecondition, "group=%d: the reachable stores are in one zone, expected at least %d", group, minVoterCount)
 			}
 		} else {
-			placed.StoreIds = placeGroup(reachable, GetVotersPerZone(next), lost.SurvivorID, replicaCounts, seedCounts)
+			placed.StoreIds = placeGroup(reachable, GetVotersPerZone(next), lost.listKeptStores(reachable), replicaCounts, seedCounts)
 			placed.BootstrapStoreIds = slices.Clone(placed.StoreIds)
 		}
 		placed.Epoch = recovery.Epoch

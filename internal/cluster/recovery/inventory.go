@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -105,6 +107,25 @@ func (s inventory) findSurvivor(group uint32) (newest *nodepb.InspectGroupsRespo
 		}
 	}
 	return newest
+}
+
+// listHolders returns the stores whose replicas have state, newest log first. Among equal logs a readable one comes first, and
+// then the store with the lowest count in seedCounts.
+func (s inventory) listHolders(group uint32, seedCounts map[uint64]int) inventory {
+	holders := slices.DeleteFunc(slices.Clone(s), func(answer *nodepb.InspectGroupsResponse) bool {
+		return answer.GetReplicas()[group].GetAppliedIndex() == 0
+	})
+	getCost := func(answer *nodepb.InspectGroupsResponse) int {
+		if answer.Replicas[group].LogUnreadable {
+			return math.MaxInt
+		}
+		return seedCounts[answer.Node.GetStoreId()]
+	}
+	slices.SortStableFunc(holders, func(a, b *nodepb.InspectGroupsResponse) int {
+		left, right := a.Replicas[group], b.Replicas[group]
+		return cmp.Or(cmp.Compare(right.LastTerm, left.LastTerm), cmp.Compare(right.LastIndex, left.LastIndex), cmp.Compare(getCost(a), getCost(b)))
+	})
+	return holders
 }
 
 // isLost reports whether the group has no leader, and lacks a quorum.

@@ -186,13 +186,21 @@ func (a *assessment) findLostGroups(withoutVault bool, isContradicted func(shard
 	a.plan.TopologyVersion = new(a.topology.Version)
 	a.plan.MetadataLost = !a.isRecoveredSincePlan(a.topology.Metadata) && a.answers.isLost(placement.MetadataGroup, a.topology.Metadata, withoutVault)
 	needsVault := !withoutVault && slices.ContainsFunc(a.answers, (*nodepb.InspectGroupsResponse).GetExpectsVault)
+	seedCounts := map[uint64]int{}
 	for shard, placed := range a.topology.Shards {
 		group := store.GetGroup(uint32(shard))
 		if a.isRecoveredSincePlan(placed) || !a.answers.isLost(group, placed, withoutVault) && !isContradicted(uint32(shard)) {
 			continue
 		}
-		survivor := a.answers.findSurvivor(group).GetNode()
-		a.lostGroups[group] = placement.LostGroup{SurvivorID: survivor.GetStoreId(), AwaitsVault: needsVault || survivor == nil}
+		// A seed sends its shard's snapshots, so stores with equal logs take turns.
+		holders := a.answers.listHolders(group, seedCounts)
+		survivor := holders.findSurvivor(group).GetNode()
+		seedCounts[survivor.GetStoreId()]++
+		lost := placement.LostGroup{SurvivorID: survivor.GetStoreId(), AwaitsVault: needsVault || survivor == nil}
+		for _, holder := range holders {
+			lost.HolderIDs = append(lost.HolderIDs, holder.Node.GetStoreId())
+		}
+		a.lostGroups[group] = lost
 		a.plan.AwaitsVault = a.plan.AwaitsVault || a.lostGroups[group].AwaitsVault
 		a.plan.Shards = append(a.plan.Shards, &tessalyv1.LostShard{Shard: uint32(shard), Survivor: survivor.GetName()})
 	}

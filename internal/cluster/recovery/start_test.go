@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/cluster/placement"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -21,7 +24,7 @@ func TestOnlyAShardWithoutASurvivorWaitsForAnAbsentVault(t *testing.T) {
 			answers: inventory{{Node: &nodepb.Node{Name: "a1", StoreId: 1}, Replicas: replicas, ExpectsVault: withoutVault}},
 		}
 		require.NoError(t, a.findLostGroups(withoutVault, func(uint32) bool { return false }))
-		require.Equal(t, map[uint32]placement.LostGroup{1: {AwaitsVault: true}, 2: {SurvivorID: 1}}, a.lostGroups)
+		require.Equal(t, map[uint32]placement.LostGroup{1: {AwaitsVault: true}, 2: {SurvivorID: 1, HolderIDs: []uint64{1}}}, a.lostGroups)
 		require.True(t, a.plan.AwaitsVault)
 	}
 }
@@ -40,4 +43,40 @@ func TestPlanIncludesANodeWhoseConnectionWasInBackoff(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, a.plan.UnreachableNodes)
 	})
+}
+
+func TestRecoveryKeepsTheSurvivingReplicasAndSpreadsTheSeeds(t *testing.T) {
+	var nodes []*nodepb.Node
+	for index := range 9 {
+		zone := string(rune('a' + index/3))
+		nodes = append(nodes, &nodepb.Node{
+			Name: fmt.Sprint(zone, index%3+1), Zone: zone, StoreId: uint64(index + 1), Gateway: true, FormatLevel: logentry.FormatLevel,
+			NodeAddress: fmt.Sprint("127.0.0.1:", 7000+index),
+		})
+	}
+	current, err := placement.PlanCluster("cluster", nodes, 12, 2)
+	require.NoError(t, err)
+	a := &assessment{topology: current, plan: new(tessalyv1.RecoveryPlan), lostGroups: map[uint32]placement.LostGroup{}}
+	for _, node := range nodes {
+		answer := &nodepb.InspectGroupsResponse{Node: node, Replicas: map[uint32]*nodepb.InspectedReplica{}}
+		for group, placed := range placement.ListGroups(current) {
+			if node.Zone == "a" && slices.Contains(placed.StoreIds, node.StoreId) {
+				answer.Replicas[uint32(group)] = &nodepb.InspectedReplica{AppliedIndex: 5, LastIndex: 5, LastTerm: 1, Voters: placed.StoreIds}
+			}
+		}
+		a.answers = append(a.answers, answer)
+	}
+	// A newer log takes precedence over the balance.
+	newest := a.answers.listHolders(1, nil)[1]
+	newest.Replicas[1].LastIndex++
+	require.NoError(t, a.findLostGroups(false, func(uint32) bool { return false }))
+	next, err := placement.PlanRecovery(current, placement.Recovery{Epoch: testEpoch, Reachable: nodes, Groups: a.lostGroups})
+	require.NoError(t, err)
+	require.Equal(t, newest.Node.StoreId, next.Shards[0].BootstrapStoreIds[0])
+	seedCounts := map[uint64]int{}
+	for shard, placed := range next.Shards {
+		require.Subset(t, placed.BootstrapStoreIds, slices.DeleteFunc(current.Shards[shard].StoreIds, func(storeID uint64) bool { return storeID > 3 }))
+		seedCounts[placed.BootstrapStoreIds[0]]++
+	}
+	require.Equal(t, map[uint64]int{1: 4, 2: 4, 3: 4}, seedCounts)
 }

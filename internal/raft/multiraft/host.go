@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/tessaly/registry/internal/base/clock"
@@ -70,14 +69,9 @@ type Host struct {
 	peers      map[uint64]*peer
 	health     atomic.Pointer[storeHealth]
 
-	verifierSignal chan struct{}
-	// The capacities of these channels bound the concurrent snapshot transfers.
-	outgoingSnapshots chan struct{}
-	incomingSnapshots chan struct{}
-	// The limiters count the bytes of those transfers.
-	outgoingSnapshotBytes *rate.Limiter
-	incomingSnapshotBytes *rate.Limiter
-	tickCount             atomic.Int64
+	verifierSignal                       chan struct{}
+	outgoingSnapshots, incomingSnapshots *snapshotLimits
+	tickCount                            atomic.Int64
 	// handoverCount rotates the successors of this store's leaders.
 	handoverCount atomic.Uint64
 }
@@ -98,11 +92,8 @@ func Open(options Options) (*Host, error) {
 		contacts:          make(chan leaderContact, maxQueuedContacts),
 		peers:             map[uint64]*peer{},
 		verifierSignal:    make(chan struct{}, 1),
-		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
-		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
-
-		outgoingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
-		incomingSnapshotBytes: newSnapshotLimiter(options.SnapshotBytesPerSecond),
+		outgoingSnapshots: newSnapshotLimits(options.SnapshotBytesPerSecond),
+		incomingSnapshots: newSnapshotLimits(options.SnapshotBytesPerSecond),
 	}
 	h.output.signal = make(chan struct{}, 1)
 	h.applyWorkers.host = h

@@ -7,38 +7,18 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3"
-	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
 )
-
-// maxConcurrentSnapshots bounds the snapshots that a store sends, and separately those it receives.
-const maxConcurrentSnapshots = 2
-
-// snapshotBurstBytes may pass a snapshot limiter at once.
-const snapshotBurstBytes = 256 << 10
-
-func newSnapshotLimiter(bytesPerSecond int64) *rate.Limiter {
-	if bytesPerSecond == 0 {
-		return rate.NewLimiter(rate.Inf, snapshotBurstBytes)
-	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), snapshotBurstBytes)
-}
-
-// waitForBytes returns once limiter allows byteCount more bytes.
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
-	for ; byteCount > 0; byteCount -= snapshotBurstBytes {
-		if err := limiter.WaitN(ctx, min(byteCount, snapshotBurstBytes)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // snapshotSender sends a leader's state to the followers that its log cannot bring up to date.
 type snapshotSender struct {
 	replica *Replica
 	timeout progressTimeout
+
+	reservationMutex sync.Mutex
+	// reservedIDs holds the follower of each transfer that holds or awaits an urgent slot.
+	reservedIDs []uint64
 }
 
 // startSnapshotTransfer requires the replica's mutex. Raft pauses replication to the follower until the report.
@@ -66,14 +46,13 @@ func (s *snapshotSender) sendSnapshot(followerID, term uint64) error {
 	ctx, cancel := context.WithCancelCause(r.ctx)
 	defer cancel(nil)
 	transfer := &snapshotTransfer{sender: s, ctx: ctx, cancel: cancel, followerID: followerID, term: term}
-	go transfer.cancelWhenObsolete()
-	select {
-	case r.host.outgoingSnapshots <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	go transfer.watchGroup()
+	slots, err := transfer.acquireSlot()
+	if err != nil {
+		return err
 	}
 	// A read of a stalled disk cannot be interrupted, and must not keep the slot.
-	releaseSlot := sync.OnceFunc(func() { <-r.host.outgoingSnapshots })
+	releaseSlot := sync.OnceFunc(func() { <-slots })
 	context.AfterFunc(ctx, releaseSlot)
 	source, applied, err := s.openSnapshot(transfer)
 	if err == nil {
@@ -88,7 +67,7 @@ func (s *snapshotSender) sendSnapshot(followerID, term uint64) error {
 	}
 	s.timeout.reset()
 	r.host.metrics.sentSnapshots.Inc()
-	r.logger.Info("sent snapshot", "follower", formatStoreID(followerID), "index", applied.Index)
+	r.logger.Info("sent snapshot", "follower", formatStoreID(followerID), "index", applied.Index, "urgent", slots == r.host.outgoingSnapshots.urgentSlots)
 	return nil
 }
 

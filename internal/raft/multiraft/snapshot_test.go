@@ -190,7 +190,7 @@ func TestStalledLeaderHandsOverOnceAVoterCanLead(t *testing.T) {
 	c.changeConfiguration([]uint64{1, 2, 3}, []uint64{4})
 	// On a starved machine another voter may be elected first, and send the snapshot.
 	waitUntil(t, "the read has timed out or store 4 has the snapshot", func() bool {
-		return gate.blockedCount.Load() > 0 && len(c.stores[1].host.outgoingSnapshots) == 0 || c.stores[4].hasFirstValue()
+		return gate.blockedCount.Load() > 0 && len(c.stores[1].host.outgoingSnapshots.slots) == 0 || c.stores[4].hasFirstValue()
 	})
 	tickCount := c.stores[1].tickCount.Load()
 	waitUntil(t, "the first handover has found no successor", func() bool { return c.stores[1].tickCount.Load() > tickCount+electionTicks })

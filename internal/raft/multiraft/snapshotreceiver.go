@@ -27,11 +27,15 @@ func (s *snapshotReceiver) receiveSnapshot(first *nodepb.RaftSnapshotChunk, rece
 	if r.host.health.Load().syncLatency > r.host.options.SnapshotTimeout {
 		return errors.New("the store's disk is stalled")
 	}
+	slots := r.host.incomingSnapshots.slots
+	if first.IsUrgent {
+		slots = r.host.incomingSnapshots.urgentSlots
+	}
 	select {
-	case r.host.incomingSnapshots <- struct{}{}:
-		defer func() { <-r.host.incomingSnapshots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	default:
-		return fmt.Errorf("the store is already receiving %d snapshots", maxConcurrentSnapshots)
+		return fmt.Errorf("the store is already receiving %d snapshots", cap(slots))
 	}
 	applied := convertAppliedState(first.Applied)
 	if err := s.beginReceiving(first.Term, applied); err != nil {
@@ -106,7 +110,7 @@ func (s *snapshotReceiver) copyChunks(sink SnapshotSink, receive func() (*nodepb
 			timer := s.timeout.startTimer(h, func(timeout time.Duration) { cancel(fmt.Errorf("the leader sent no data within timeout=%s", timeout)) })
 			chunk, err := receive()
 			if timer.Stop(); err == nil {
-				err = waitForBytes(ctx, h.incomingSnapshotBytes, len(chunk.Data))
+				err = h.incomingSnapshots.waitForBytes(ctx, len(chunk.Data), chunk.IsUrgent)
 			}
 			if err != nil {
 				cancel(err)

@@ -30,6 +30,7 @@ type snapshotTransfer struct {
 	pin        *followerPin
 	isReading  atomic.Bool
 	hasSentAll atomic.Bool
+	isUrgent   atomic.Bool
 }
 
 // getFollower returns the zero value if the term has ended or the follower is no member.
@@ -40,11 +41,13 @@ func (t *snapshotTransfer) getFollower() FollowerStatus {
 	return FollowerStatus{}
 }
 
-func (t *snapshotTransfer) cancelWhenObsolete() {
+// watchGroup cancels the transfer once it is obsolete, and keeps isUrgent current.
+func (t *snapshotTransfer) watchGroup() {
 	for wakeup.Sleep(t.ctx, t.sender.replica.host.options.ElectionTimeout) {
 		if follower := t.getFollower(); follower.StoreID == 0 || !follower.ReceivingSnapshot && !t.hasSentAll.Load() {
 			t.cancel(errSnapshotObsolete)
 		}
+		t.isUrgent.Store(t.isQuorumMissing(nil))
 	}
 }
 
@@ -87,10 +90,11 @@ func (t *snapshotTransfer) sendChunks(applied AppliedState, source SnapshotSourc
 		if err := t.openStream(applied); err != nil {
 			return err
 		}
-		if err := waitForBytes(t.ctx, h.outgoingSnapshotBytes, len(chunk)); err != nil {
+		message := &nodepb.RaftSnapshotChunk{Data: chunk, IsUrgent: t.isUrgent.Load()}
+		if err := h.outgoingSnapshots.waitForBytes(t.ctx, len(chunk), message.IsUrgent); err != nil {
 			return err
 		}
-		err := t.sendMessage(&nodepb.RaftSnapshotChunk{Data: chunk})
+		err := t.sendMessage(message)
 		readTimer = timeout.startTimer(h, t.abandonSource)
 		return err
 	})
@@ -139,7 +143,9 @@ func (t *snapshotTransfer) openStream(applied AppliedState) error {
 	if err != nil {
 		return err
 	}
-	return t.sendMessage(&nodepb.RaftSnapshotChunk{Header: r.host.newHeader(t.followerID), Group: r.group, Term: t.term, Applied: applied.toProto()})
+	return t.sendMessage(&nodepb.RaftSnapshotChunk{
+		Header: r.host.newHeader(t.followerID), Group: r.group, Term: t.term, Applied: applied.toProto(), IsUrgent: t.isUrgent.Load(),
+	})
 }
 
 func (t *snapshotTransfer) sendMessage(message *nodepb.RaftSnapshotChunk) error {
