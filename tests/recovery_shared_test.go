@@ -2,12 +2,14 @@ package tests
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
@@ -141,4 +143,33 @@ func TestFormerLeaderForwardsARevocationThatAnotherLeaderHasMerged(t *testing.T)
 	require.NoError(t, c.TransferLeader(c.ctx, c.GetShard(sourceAccount), formerLeader))
 	c.startNodes(stopped...)
 	waitUntilRevoked(formerLeader, targetToken)
+}
+
+func TestAcceptanceResumesItsMergeAfterARestart(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
+	subject, unrelated := c.createAccountWithToken(ledgerAccount), c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	status := c.loseWritesOfOneShard(func() {
+		// These take several batches of the merge.
+		var operations []client.Operation
+		for index := range 1200 {
+			operations = append(operations, client.RevokeImportedToken{SHA256: client.ComputeSHA256(fmt.Sprint("secret-", index))})
+		}
+		c.waitUntil(func() error {
+			_, err := c.operator.WriteBatch(c.ctx, operations)
+			return err
+		})
+		c.revokeByDigest(subject.Token)
+	})
+	c.waitUntilSafeToStopAZone()
+	request := &tessalyv1.AcceptLossRequest{Epochs: map[uint32]uint64{status.Shards[0].Shard: status.Shards[0].Epoch}, ReportsProgress: true}
+	c.waitUntil(func() error {
+		_, err := tessalyv1.NewRecoveryServiceClient(c.operator.Connection()).AcceptLoss(c.ctx, request)
+		return err
+	})
+	// The first store runs the merge. On a fast machine it has ended already.
+	require.NoError(t, c.KillNodes("a1"))
+	c.startNodes("a1")
+	c.acceptLoss(status)
+	require.Equal(t, client.CheckResult{Reason: reasonRevoked}, c.checkUntilAnswered(c.operator, subject.Token))
+	require.True(t, c.checkUntilAnswered(c.operator, unrelated.Token).Valid)
 }

@@ -129,13 +129,7 @@ func readRecovery(ctx context.Context, app *application, recovery tessalyv1.Reco
 		if err != nil || !waits || !slices.ContainsFunc(status.Shards, isShardForming) {
 			return status.GetShards(), err
 		}
-		counts := map[tessalyv1.RecoveryState]int{}
-		for _, shard := range status.Shards {
-			counts[shard.State]++
-		}
-		progress := fmt.Sprintf("of %d shards, %d await the vault and %d are forming", len(status.Shards),
-			counts[tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT], counts[tessalyv1.RecoveryState_RECOVERY_STATE_FORMING])
-		if progress != printed {
+		if progress := describeFormingShards(status.Shards); progress != printed {
 			printed = progress
 			app.printProgress("%s", progress)
 		}
@@ -145,4 +139,13 @@ func readRecovery(ctx context.Context, app *application, recovery tessalyv1.Reco
 			return nil, fmt.Errorf("stopped waiting, but the recovery continues: %w", ctx.Err())
 		}
 	}
+}
+
+func describeFormingShards(shards []*tessalyv1.ShardRecovery) string {
+	counts := map[tessalyv1.RecoveryState]int{}
+	for _, shard := range shards {
+		counts[shard.State]++
+	}
+	return fmt.Sprintf("of %d shards, %d await the vault and %d are forming", len(shards),
+		counts[tessalyv1.RecoveryState_RECOVERY_STATE_AWAITING_VAULT], counts[tessalyv1.RecoveryState_RECOVERY_STATE_FORMING])
 }

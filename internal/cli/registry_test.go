@@ -47,6 +47,7 @@ type mockRegistry struct {
 	// listsNoDocuments stands for an earlier release.
 	listsNoDocuments  bool
 	acceptanceTimeout time.Duration
+	recovery          *mockRecovery
 }
 
 func startMockRegistry(t *testing.T) *mockRegistry {

@@ -106,7 +106,7 @@ func (m *Manager) forwardFromShard(ctx context.Context, source, target uint32, e
 	}
 	for _, recovery := range recoveries {
 		after, through := registry.GetSharedLossInterval(recovery)
-		if err := m.sendSharedRevocations(ctx, target, epoch, after, through, rows); err != nil {
+		if err := m.sendSharedRevocations(ctx, target, epoch, after, through, rows.listSorted()); err != nil {
 			return err
 		}
 	}

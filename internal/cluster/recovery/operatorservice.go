@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -116,21 +115,15 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 			return nil, apierror.New(reasonPrecondition, "shard=%d has no recovery with epoch=%d; its latest has epoch=%d", shard, epoch, current)
 		}
 	}
-	stores := m.inspectStores(ctx).answers
-	if err := stores.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
-		return nil, err
-	}
-	if !request.AllowMissingCopies {
-		if err := m.checkOtherShardsLed(stores, request.Epochs); err != nil {
+	for {
+		merge, err := m.prepareAcceptance(ctx, request)
+		if err != nil {
 			return nil, err
+		} else if merge.IsComplete {
+			break
+		} else if request.ReportsProgress {
+			return &tessalyv1.RecoveryStatus{MergeProgress: &tessalyv1.MergeProgress{MergedCount: merge.MergedCount, TotalCount: merge.TotalCount}}, nil
 		}
-	}
-	if err := m.mergeSharedRevocations(ctx, stores, request); err != nil {
-		reason := reasonUnavailable
-		if errors.Is(err, errUndatedPrefixes) {
-			reason = reasonPrecondition
-		}
-		return nil, apierror.New(reason, "merge the revocations of other shards: %v", err)
 	}
 	response := new(tessalyv1.RecoveryStatus)
 	var calls errgroup.Group
@@ -145,6 +138,24 @@ func (s *operatorService) AcceptLoss(ctx context.Context, request *tessalyv1.Acc
 	m.options.Logger.Warn("accepted the loss of a recovery", "operator", operator.Name, "epochs", request.Epochs,
 		"without_vault", request.WithoutVault, "allow_missing_copies", request.AllowMissingCopies)
 	return response, nil
+}
+
+// prepareAcceptance checks that every source of lost revocations has been heard, and polls the merge of the shared ones.
+func (m *Manager) prepareAcceptance(ctx context.Context, request *tessalyv1.AcceptLossRequest) (*nodepb.RunSharedMergeResponse, error) {
+	stores := m.inspectStores(ctx).answers
+	if err := stores.checkMerged(request.Epochs, m.listProbedStores()); err != nil {
+		return nil, err
+	}
+	if err := m.checkOtherShards(ctx, stores, request); err != nil {
+		return nil, err
+	}
+	merge, err := m.pollSharedMerge(ctx, stores, request)
+	if status.Code(err) == codes.FailedPrecondition {
+		return nil, apierror.New(reasonPrecondition, "%s", status.Convert(err).Message())
+	} else if err != nil {
+		return nil, apierror.New(reasonUnavailable, "%s", status.Convert(err).Message())
+	}
+	return merge, nil
 }
 
 func (m *Manager) acceptShardLoss(ctx context.Context, described *tessalyv1.ShardRecovery, principal string, request *tessalyv1.AcceptLossRequest) error {

@@ -39,6 +39,8 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		}
 		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
+		response.ReachableCopies, _ = options.Store.ListReachableCopies()
+		response.SeededEpochs = s.manager.listSeededEpochs()
 		response.UnmergedShards = s.manager.describeUnmergedShards(current)
 		response.UnprovenGroups = options.Store.ListUnprovenGroups()
 		response.Replicas = options.Store.Host().InspectGroups()
@@ -133,7 +135,7 @@ func (s *peerService) ReadSharedRevocations(request *nodepb.ReadSharedRevocation
 	if options.Store == nil {
 		return apierror.New(reasonUnavailable, "node %q is not a store", options.Self.Name)
 	}
-	return options.Store.ScanSharedRevocations(stream.Context(), request, stream.Send)
+	return s.manager.streamSharedRevocations(stream.Context(), request, stream.Send)
 }
 
 // submitTask evaluates one entry on the shard's leader, and returns the row after the entry's release.

@@ -74,6 +74,9 @@ type Manager struct {
 	groupMutexes [token.MaxShardCount + 1]sync.Mutex
 	// transitions holds, under those mutexes, what this store has seeded while the group's recovery is pending.
 	transitions [token.MaxShardCount + 1]*store.EpochTransition
+	// seededEpochs holds, by shard, the last epoch that this process has seeded.
+	seededEpochs [token.MaxShardCount]atomic.Pointer[nodepb.SeededEpoch]
+	sharedMerges backgroundMerges
 	// savedReplicaCount counts the replicas that this process has saved as abandoned.
 	savedReplicaCount atomic.Uint64
 	lastMerge         atomic.Pointer[mergeResult]
@@ -83,7 +86,7 @@ type Manager struct {
 
 // NewManager returns a manager that changes no replica until Run.
 func NewManager(options Options) *Manager {
-	return &Manager{options: options, dialPeer: options.dialPeer}
+	return &Manager{options: options, dialPeer: options.dialPeer, sharedMerges: backgroundMerges{byKey: map[string]*backgroundMerge{}}}
 }
 
 // RegisterNodeServices adds the services for nodes and the vault to the node listener's server.

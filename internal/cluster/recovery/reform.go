@@ -23,7 +23,9 @@ const stepInterval = 200 * time.Millisecond
 
 // Run moves the store's replicas into the epochs of the topology until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
+	defer m.sharedMerges.stopMerges()
 	if m.options.Store == nil {
+		<-ctx.Done()
 		return
 	}
 	var merges sync.WaitGroup
@@ -202,6 +204,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 		ShortestLogIndex: answers.findShortestLog(group, placed.BootstrapStoreIds),
 	})
 	if err == nil {
+		m.seededEpochs[shard].Store(&nodepb.SeededEpoch{Epoch: row.Epoch, IncludedCopies: answers.listIncludedCopies(shard, row)})
 		m.options.Logger.Warn("started an epoch", "shard", shard, "quarantined", row.AcceptedBy == "", "epoch", row.Epoch, "source", row.Source,
 			"missing_since", time.Unix(0, row.MissingSince).UTC().Format(time.RFC3339Nano))
 	}

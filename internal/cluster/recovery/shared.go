@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,20 +10,22 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
-	"github.com/tessaly/registry/internal/cluster/placement"
-	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/store"
 )
 
-// maxConcurrentMerges bounds the shards that receive the shared revocations at once. Each takes a copy of their map.
-const maxConcurrentMerges = 12
+const (
+	// maxConcurrentMerges bounds the shards that receive the shared revocations at once. Each takes a copy of their list.
+	maxConcurrentMerges = 12
+	// sharedBatchSize leaves room for a tombstone with each row.
+	sharedBatchSize = registry.MaxRestoreBatchSteps / 2
+)
 
 // sharedRevocation is a row of registry.ScanSharedRevocations.
 type sharedRevocation struct {
@@ -44,56 +47,48 @@ func (s sharedRevocations) addRow(row *logentry.Row) error {
 	return err
 }
 
-// checkOtherShardsLed fails unless one of stores leads each shard outside epochs. Such a shard may have the only copy of a lost
-// revocation, which its reachable followers may lack.
-func (m *Manager) checkOtherShardsLed(stores inventory, epochs map[uint32]uint64) error {
-	for index, placed := range m.options.Topology.Get().GetShards() {
-		shard, group := uint32(index), store.GetGroup(uint32(index))
-		if epochs[shard] != 0 || stores.hasLeader(group, placed) {
-			continue
-		}
-		if !stores.lacksQuorum(group, placed, false) {
-			return apierror.New(reasonUnavailable, "shard=%d may have revocations that the recovered shards lost, and has no leader yet", shard)
-		}
-		return apierror.New(reasonPrecondition, "shard=%d may have revocations that the recovered shards lost, and has no quorum: "+
-			"unreachable_stores=%v; start them, recover that shard too, or set allow_missing_copies",
-			shard, placement.NameStores(m.options.Topology, stores.listAbsent(placed.GetStoreIds())))
+func (s sharedRevocations) listSorted() []sharedRevocation {
+	sorted := make([]sharedRevocation, 0, len(s))
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		sorted = append(sorted, s[key])
 	}
-	return nil
+	return sorted
 }
 
-// mergeSharedRevocations sends each shard of request the revocations of its missing interval that every shard holds, from the
-// replicas of stores.
-func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, request *tessalyv1.AcceptLossRequest) error {
-	epochs := request.GetEpochs()
-	shards, recoveries, afterTime := slices.Sorted(maps.Keys(epochs)), map[uint32]*logentry.RecoveryRow{}, int64(math.MaxInt64)
-	for _, shard := range shards {
-		recovery, err := m.mergeOnLeader(ctx, &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epochs[shard]})
-		if err != nil {
-			return fmt.Errorf("shard=%d: %w", shard, err)
-		}
+// mergeSharedRevocations sends each shard of recoveries the revocations of its missing interval that every shard holds, from the
+// replicas of the request's sources.
+func (m *Manager) mergeSharedRevocations(ctx context.Context, request *nodepb.RunSharedMergeRequest, recoveries map[uint32]*logentry.RecoveryRow, progress *mergeProgress) error {
+	shards, afterTime := slices.Sorted(maps.Keys(recoveries)), int64(math.MaxInt64)
+	for _, recovery := range recoveries {
 		after, _ := registry.GetSharedLossInterval(recovery)
-		recoveries[shard], afterTime = recovery, min(afterTime, after)
+		afterTime = min(afterTime, after)
 	}
-	dated, undated, err := m.collectSharedRevocations(ctx, stores, epochs, afterTime)
+	dated, undated, err := m.collectSharedRevocations(ctx, request, afterTime)
 	if err != nil {
 		return err
 	}
-	selected := map[uint32]sharedRevocations{}
+	sorted, selected, totalCount := dated.listSorted(), map[uint32][]sharedRevocation{}, 0
 	for _, shard := range shards {
-		if selected[shard], err = undated.selectRevocations(recoveries[shard], request.GetUndatedPrefixes()); err != nil {
+		prefixes, err := undated.selectRevocations(recoveries[shard], tessalyv1.UndatedPrefixAction(request.UndatedPrefixes))
+		if err != nil {
 			return fmt.Errorf("shard=%d: %w", shard, err)
 		}
+		selected[shard] = prefixes.listSorted()
+		totalCount += len(sorted) + len(prefixes)
 	}
+	progress.totalCount.Store(uint64(totalCount))
 	sends, ctx := errgroup.WithContext(ctx)
 	sends.SetLimit(maxConcurrentMerges)
 	for _, shard := range shards {
 		sends.Go(func() error {
-			rows := maps.Clone(selected[shard])
-			maps.Copy(rows, dated)
 			after, _ := registry.GetSharedLossInterval(recoveries[shard])
-			if err := m.sendSharedRevocations(ctx, shard, epochs[shard], after, math.MaxInt64, rows); err != nil {
-				return fmt.Errorf("shard=%d: %w", shard, err)
+			for batch := range slices.Chunk(slices.Concat(sorted, selected[shard]), sharedBatchSize) {
+				if err := repeatBriefly(ctx, func() error {
+					return m.sendSharedRevocations(ctx, shard, request.Epochs[shard], after, math.MaxInt64, batch)
+				}); err != nil {
+					return fmt.Errorf("shard=%d: %w", shard, err)
+				}
+				progress.mergedCount.Add(uint64(len(batch)))
 			}
 			return nil
 		})
@@ -101,10 +96,18 @@ func (m *Manager) mergeSharedRevocations(ctx context.Context, stores inventory, 
 	return sends.Wait()
 }
 
-// collectSharedRevocations reads the rows after afterTime from all of stores concurrently.
-func (m *Manager) collectSharedRevocations(ctx context.Context, stores inventory, epochs map[uint32]uint64, afterTime int64,
-) (sharedRevocations, *undatedPrefixes, error) {
-	dated, undated := sharedRevocations{}, newUndatedPrefixes(m.options.Topology.Get().GetShardCount(), epochs)
+// repeatBriefly repeats a failed call for mergeCallTimeout, so that a change of a leader does not end a merge.
+func repeatBriefly(ctx context.Context, call func() error) error {
+	err := call()
+	for failureTime := time.Now(); err != nil && time.Since(failureTime) < mergeCallTimeout && waitForNextStep(ctx); {
+		err = call()
+	}
+	return err
+}
+
+// collectSharedRevocations reads the rows after afterTime from all of the request's sources concurrently.
+func (m *Manager) collectSharedRevocations(ctx context.Context, request *nodepb.RunSharedMergeRequest, afterTime int64) (sharedRevocations, *undatedPrefixes, error) {
+	dated, undated := sharedRevocations{}, newUndatedPrefixes(m.options.Topology.Get().GetShardCount(), request.Epochs)
 	var mutex sync.Mutex
 	addRow := func(row *logentry.Row) error {
 		mutex.Lock()
@@ -115,22 +118,35 @@ func (m *Manager) collectSharedRevocations(ctx context.Context, stores inventory
 		return dated.addRow(row)
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	for _, answer := range stores {
-		// Another store answers to the name of one that is no member.
-		if _, isMember := m.options.Topology.NodeByStoreID(answer.Node.GetStoreId()); !isMember {
-			continue
-		}
+	for _, source := range request.Sources {
 		reads.Go(func() error {
-			if err := m.readSharedRevocations(ctx, answer.Node.GetName(), afterTime, addRow); err != nil {
-				return fmt.Errorf("store %q: %w", answer.Node.GetName(), err)
+			if err := m.readSharedRevocations(ctx, source.Name, afterTime, addRow); err != nil {
+				return fmt.Errorf("store %q: %w", source.Name, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			undated.recordStore(answer)
+			undated.recordShards(source.Shards)
 			return nil
 		})
 	}
 	return dated, undated, reads.Wait()
+}
+
+// streamSharedRevocations sends each of this store's shared revocations once, although all of its replicas hold it.
+func (m *Manager) streamSharedRevocations(ctx context.Context, request *nodepb.ReadSharedRevocationsRequest, send func(*logentry.Row) error) error {
+	dated := sharedRevocations{}
+	err := m.options.Store.ScanSharedRevocations(ctx, request, func(row *logentry.Row) error {
+		if isUndatedRow(row) {
+			return send(row)
+		}
+		return cmp.Or(ctx.Err(), dated.addRow(row))
+	})
+	for _, revocation := range dated.listSorted() {
+		if err == nil {
+			err = send(revocation.row)
+		}
+	}
+	return err
 }
 
 // readSharedRevocations passes a store's rows to addRow.
@@ -152,14 +168,15 @@ func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterT
 }
 
 // sendSharedRevocations sends the rows with commit times in (after, through] to the shard, whose current epoch is epoch.
-func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, after, through int64, newest sharedRevocations) error {
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(newest)), func(key string) bool { return newest[key].commitTime <= after || newest[key].commitTime > through })
-	// Each row may bring a tombstone.
-	for batch := range slices.Chunk(keys, registry.MaxRestoreBatchSteps/2) {
+func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, after, through int64, revocations []sharedRevocation) error {
+	revocations = slices.DeleteFunc(slices.Clone(revocations), func(revocation sharedRevocation) bool {
+		return revocation.commitTime <= after || revocation.commitTime > through
+	})
+	for batch := range slices.Chunk(revocations, sharedBatchSize) {
 		request := &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epoch}
-		for _, key := range batch {
-			request.Revocations, request.LatestCommitTimes = append(request.Revocations, newest[key].row), append(request.LatestCommitTimes, newest[key].commitTime)
-			if tombstone, slot := registry.BuildImpliedTombstone(newest[key].row); tombstone != nil && slot.Shard(m.options.Topology.Get().GetShardCount()) == shard {
+		for _, revocation := range batch {
+			request.Revocations, request.LatestCommitTimes = append(request.Revocations, revocation.row), append(request.LatestCommitTimes, revocation.commitTime)
+			if tombstone, slot := registry.BuildImpliedTombstone(revocation.row); tombstone != nil && slot.Shard(m.options.Topology.Get().GetShardCount()) == shard {
 				request.Revocations, request.LatestCommitTimes = append(request.Revocations, tombstone), append(request.LatestCommitTimes, 0)
 			}
 		}

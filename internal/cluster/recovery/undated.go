@@ -10,8 +10,6 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/store"
 )
 
 const (
@@ -43,24 +41,28 @@ func newUndatedPrefixes(shardCount uint32, epochs map[uint32]uint64) *undatedPre
 	return u
 }
 
-// tryAddRow returns false for a row of registry.ScanSharedRevocations.
+// isUndatedRow is false for a row of registry.ScanSharedRevocations.
+func isUndatedRow(row *logentry.Row) bool {
+	key, _ := logentry.ParseKey(row.GetKey()) // The merge rejects a malformed key.
+	return key.Kind == logentry.KindUpgradeMarker && len(row.GetValue()) == upgradeMarkerSize || key.Kind == logentry.KindPrefixRevocation && len(row.GetValue()) == 0
+}
+
+// tryAddRow returns the result of isUndatedRow.
 func (u *undatedPrefixes) tryAddRow(row *logentry.Row) bool {
-	switch key, _ := logentry.ParseKey(row.GetKey()); { // The merge rejects a malformed key.
-	case key.Kind == logentry.KindUpgradeMarker && len(row.GetValue()) == upgradeMarkerSize:
-		u.upgradeTime = min(u.upgradeTime, int64(binary.BigEndian.Uint64(row.GetValue())))
-	case key.Kind == logentry.KindPrefixRevocation && len(row.GetValue()) == 0:
-		u.prefixes[string(key.Name)] = true
-	default:
+	if !isUndatedRow(row) {
 		return false
+	}
+	if key, _ := logentry.ParseKey(row.GetKey()); key.Kind == logentry.KindUpgradeMarker { // isUndatedRow has parsed it.
+		u.upgradeTime = min(u.upgradeTime, int64(binary.BigEndian.Uint64(row.GetValue())))
+	} else {
+		u.prefixes[string(key.Name)] = true
 	}
 	return true
 }
 
-// recordStore follows the last row of a store.
-func (u *undatedPrefixes) recordStore(answer *nodepb.InspectGroupsResponse) {
-	u.unreadShards = slices.DeleteFunc(u.unreadShards, func(shard uint32) bool {
-		return answer.GetReplicas()[store.GetGroup(shard)].GetAppliedIndex() > 0
-	})
+// recordShards follows the last row of a store that has a state of shards.
+func (u *undatedPrefixes) recordShards(shards []uint32) {
+	u.unreadShards = slices.DeleteFunc(u.unreadShards, func(shard uint32) bool { return slices.Contains(shards, shard) })
 }
 
 // selectRevocations returns the rows to send to a recovered shard, or an error that wraps errUndatedPrefixes if action is insufficient.

@@ -11,8 +11,6 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
-	"github.com/tessaly/registry/internal/nodepb"
-	"github.com/tessaly/registry/internal/store"
 )
 
 // buildSweptRows returns the rows of a shard whose sweeps begin at upgradeTime, or of an unswept one if that is zero.
@@ -56,18 +54,14 @@ func TestUndatedPrefixesNeedADecisionOnlyBeforeTheUpgradeMarker(t *testing.T) {
 		value, err := (&logentry.RevocationRow{Sequence: 1, CommitTime: test.revocationTime}).MarshalVT()
 		require.NoError(t, err)
 		rows[string(logentry.NameKey(logentry.KindPrefixRevocation, "app/"))] = value
-		answer := &nodepb.InspectGroupsResponse{
-			Replicas: map[uint32]*nodepb.InspectedReplica{store.GetGroup(1): {AppliedIndex: 1}},
-		}
-		if test.lacksReplica {
-			answer.Replicas = nil
-		}
 		undated := newUndatedPrefixes(2, map[uint32]uint64{0: testEpoch})
 		require.NoError(t, registry.ScanUndatedPrefixes(rows, func(row *logentry.Row) error {
 			assert.True(t, undated.tryAddRow(row), name)
 			return nil
 		}))
-		undated.recordStore(answer)
+		if !test.lacksReplica {
+			undated.recordShards([]uint32{1})
+		}
 
 		selected, err := undated.selectRevocations(&logentry.RecoveryRow{MissingSince: missingSince}, test.action)
 		if assert.Len(t, selected, test.expectedRowCount, name); test.expectedError == "" {
