@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -87,7 +88,7 @@ func TestGatewayThatIsNotReadyEndsItsConnections(t *testing.T) {
 // quietPeriod is the time without a request after which a stopping gateway closes its idle connections.
 const quietPeriod = 700 * time.Millisecond
 
-// busyConnections is an http.RoundTripper that uses each of its transports in turn, so that a closed loop leaves no connection idle.
+// busyConnections is an http.RoundTripper that uses each of its transports in turn, so that no connection stays idle.
 // No server can keep its close from crossing a request. So a request is repeated if its connection may have been idle for
 // quietPeriod, which takes a starved test process.
 type busyConnections chan *busyConnection
@@ -97,9 +98,35 @@ type busyConnection struct {
 	lastSendTime time.Time
 }
 
-func newBusyConnections(template *http.Transport) busyConnections {
-	connections := make(busyConnections, proxySenderCount)
-	for range proxySenderCount {
+// watchedConnection counts an HTTP/1.1 connection that the server closes without notice within quietPeriod of a request, even if
+// that crosses no other. After a response with "Connection: close", the client reads no further.
+type watchedConnection struct {
+	net.Conn
+	earlyCloseCount *atomic.Int64
+	sendTime        atomic.Pointer[time.Time]
+	// answeredSendTime is the sendTime of the last request with a response.
+	answeredSendTime *time.Time
+}
+
+func (w *watchedConnection) Write(data []byte) (int, error) {
+	w.sendTime.Store(new(time.Now()))
+	return w.Conn.Write(data)
+}
+
+func (w *watchedConnection) Read(data []byte) (int, error) {
+	count, err := w.Conn.Read(data)
+	if count > 0 {
+		w.answeredSendTime = w.sendTime.Load()
+	} else if !errors.Is(err, net.ErrClosed) && w.answeredSendTime != nil && time.Since(*w.answeredSendTime) < quietPeriod {
+		w.earlyCloseCount.Add(1)
+	}
+	return count, err
+}
+
+func newBusyConnections(template *http.Transport, earlyCloseCount *atomic.Int64) busyConnections {
+	// Half of them are between two requests at any time.
+	connections := make(busyConnections, 2*proxySenderCount)
+	for range cap(connections) {
 		transport := template.Clone()
 		transport.MaxConnsPerHost = 1
 		if transport.ForceAttemptHTTP2 {
@@ -108,10 +135,14 @@ func newBusyConnections(template *http.Transport) busyConnections {
 		// The kernel resets a connection that is in the accept queue when the port closes. It has carried no request.
 		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			dialer := tls.Dialer{Config: transport.TLSClientConfig}
-			if connection, err := dialer.DialContext(ctx, network, address); err == nil {
-				return connection, nil
+			connection, err := dialer.DialContext(ctx, network, address)
+			if err != nil {
+				connection, err = dialer.DialContext(ctx, network, address)
 			}
-			return dialer.DialContext(ctx, network, address)
+			if err != nil || transport.ForceAttemptHTTP2 {
+				return connection, err
+			}
+			return &watchedConnection{Conn: connection, earlyCloseCount: earlyCloseCount}, nil
 		}
 		connections <- &busyConnection{Transport: transport, lastSendTime: time.Now()}
 	}
@@ -137,11 +168,12 @@ func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
 	var target atomic.Value
 	target.Store([]string{c.getNode("a1").HTTPAddress, c.getNode("b1").HTTPAddress})
 	var loads []*proxyLoad
+	var earlyCloseCount atomic.Int64
 	for _, isHTTP2 := range []bool{false, true} {
 		caller := c.openProtocolCaller("a1", c.getOperatorFiles())
 		transport := caller.httpClient.Transport.(*http.Transport)
 		caller.baseURL, transport.ForceAttemptHTTP2 = "https://"+startForwarder(t, &target), isHTTP2
-		caller.httpClient.Transport = newBusyConnections(transport)
+		caller.httpClient.Transport = newBusyConnections(transport, &earlyCloseCount)
 		loads = append(loads, startProxyLoad(caller, "/v1/auth", secret))
 	}
 	var failureCounts []int64
@@ -154,6 +186,7 @@ func TestGracefulStopFailsNoHTTPRequest(t *testing.T) {
 		load.waitForSuccesses(c)
 		require.Equal(t, failureCounts[index], load.failureCount.Load(), "last failure: %v", load.lastFailure.Load())
 	}
+	require.Zero(t, earlyCloseCount.Load(), "connections were closed without notice")
 }
 
 const proxySenderCount = 8
