@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
@@ -24,10 +26,10 @@ const maxParallelTransfers = 12
 // seedChangeDelay lets a store learn that it has become a shard's seed.
 const seedChangeDelay = time.Second
 
-// shardTransfer is a waiting shard, and the copy that has its newest state.
+// shardTransfer is a waiting shard, and the copies that have its newest state.
 type shardTransfer struct {
 	*vaultv1.WaitingShard
-	sender *vaultClient
+	senders []*vaultClient
 }
 
 func newRecoveryApproveCommand(app *application) *cobra.Command {
@@ -88,7 +90,7 @@ func sendTransfers(ctx context.Context, app *application, client *vaultClient, t
 ) ([]copyResult[*tessalyv1.ShardRecovery], error) {
 	for _, transfer := range transfers {
 		app.printProgress("shard %d: started by %s on store %s; copy %s has the state of %s", transfer.Shard, transfer.StartedBy, transfer.Store,
-			transfer.sender.copies[0].name, cmp.Or(convertTimestamp(transfer.CommitTime).String(), "no time"))
+			transfer.senders[0].copies[0].name, cmp.Or(convertTimestamp(transfer.CommitTime).String(), "no time"))
 	}
 	if err := app.confirm(ctx, "Send %d shards to these stores, and start a new history for them?", len(transfers)); err != nil {
 		return nil, err
@@ -97,10 +99,11 @@ func sendTransfers(ctx context.Context, app *application, client *vaultClient, t
 
 	results := make([]copyResult[*tessalyv1.ShardRecovery], len(transfers))
 	var sends errgroup.Group
+	var failedCopies sync.Map
 	sends.SetLimit(maxParallelTransfers)
 	for index, transfer := range transfers {
 		sends.Go(func() error {
-			results[index].value, results[index].err = transfer.send(ctx, allowsUncheckedImage)
+			results[index].value, results[index].err = transfer.send(ctx, allowsUncheckedImage, &failedCopies)
 			return nil
 		})
 	}
@@ -130,8 +133,12 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient) (
 		}
 		maps.Copy(unreachableStores, result.value.GetUnreachableStores())
 		for _, waiting := range result.value.GetShards() {
-			if best := newest[waiting.Shard]; best.WaitingShard == nil || compareOffers(waiting, best.WaitingShard) > 0 {
-				newest[waiting.Shard] = shardTransfer{waiting, &vaultClient{role: client.role, copies: client.copies[index : index+1]}}
+			sender := &vaultClient{role: client.role, copies: client.copies[index : index+1]}
+			switch best := newest[waiting.Shard]; {
+			case best.WaitingShard == nil || compareOffers(waiting, best.WaitingShard) > 0:
+				newest[waiting.Shard] = shardTransfer{waiting, []*vaultClient{sender}}
+			case compareOffers(waiting, best.WaitingShard) == 0:
+				newest[waiting.Shard] = shardTransfer{best.WaitingShard, append(best.senders, sender)}
 			}
 		}
 	}
@@ -168,11 +175,36 @@ func openEpochs(ctx context.Context, app *application, client *vaultClient, shar
 	return opened
 }
 
-// send has no timeout, because the duration grows with the shard. It describes the shard after an error too.
-func (t shardTransfer) send(ctx context.Context, allowsUncheckedImage bool) (*tessalyv1.ShardRecovery, error) {
-	result := callVaultCopies(ctx, t.sender, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.SendShardResponse, error) {
-		return vaultv1.NewRecoveryServiceClient(connection).SendShard(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store, AllowUncheckedImage: allowsUncheckedImage})
-	})[0]
+// sendFromAnyCopy tries the senders in turn, and last those in the set failedCopies, to which it adds. A copy with an older state would
+// lose writes, so only an operator selects one. The duration grows with the shard, and a node ends a call that makes no progress.
+func (t shardTransfer) sendFromAnyCopy(ctx context.Context, request *vaultv1.SendShardRequest, failedCopies *sync.Map) (result copyResult[*vaultv1.SendShardResponse]) {
+	var preferred, failed []*vaultClient
+	for _, sender := range t.senders {
+		if _, hasFailed := failedCopies.Load(sender.copies[0]); hasFailed {
+			failed = append(failed, sender)
+		} else {
+			preferred = append(preferred, sender)
+		}
+	}
+	var err error
+	for _, sender := range append(preferred, failed...) {
+		result = callVaultCopies(ctx, sender, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.SendShardResponse, error) {
+			return vaultv1.NewRecoveryServiceClient(connection).SendShard(ctx, request)
+		})[0]
+		// Only the store's refusals have details, and it would refuse every copy.
+		if result.err == nil || len(status.Convert(result.err).Details()) > 0 {
+			return result
+		}
+		failedCopies.Store(sender.copies[0], true)
+		err = selectError(err, result.err)
+	}
+	result.err = fmt.Errorf("%w; no other copy could send as new a state, and --copy selects one with an older state", err)
+	return result
+}
+
+// send describes the shard after an error too.
+func (t shardTransfer) send(ctx context.Context, allowsUncheckedImage bool, failedCopies *sync.Map) (*tessalyv1.ShardRecovery, error) {
+	result := t.sendFromAnyCopy(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store, AllowUncheckedImage: allowsUncheckedImage}, failedCopies)
 	described := &tessalyv1.ShardRecovery{
 		Shard: t.Shard, Epoch: t.Epoch, StartedBy: t.StartedBy, State: tessalyv1.RecoveryState_RECOVERY_STATE_FORMING, Problem: formatError(result.err),
 		Source: result.value.GetSource(), MissingSince: result.value.GetMissingSince(), MissingUntil: result.value.GetMissingUntil(),

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -50,6 +51,7 @@ func (s *restoreSession) reviewRestoreWithDiff(ctx context.Context, request *vau
 		return nil, newUsageError("--diff-file=%s: %w", path, err)
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
+	var mutex sync.Mutex
 	paths := map[*vaultv1.RestorePlan]string{}
 	plan, output, err := s.reviewRestoreWith(ctx, func(
 		service vaultv1.RestoreServiceClient, ctx context.Context, request *vaultv1.PlanRestoreRequest, options ...grpc.CallOption,
@@ -64,6 +66,8 @@ func (s *restoreSession) reviewRestoreWithDiff(ctx context.Context, request *vau
 		}
 		lines := bufio.NewWriter(file)
 		plan, err := copyDiff(stream, request.GetSpecification(), lines)
+		mutex.Lock()
+		defer mutex.Unlock()
 		paths[plan] = file.Name()
 		return plan, cmp.Or(err, lines.Flush(), file.Close())
 	}, request)

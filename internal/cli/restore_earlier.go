@@ -36,9 +36,9 @@ func findEarlierWrites(ctx context.Context, source, allCopies *vaultClient, spec
 	request := &vaultv1.FindEarlierWritesRequest{Specification: specification}
 	result := callRestoreCopies(ctx, source, vaultv1.RestoreServiceClient.FindEarlierWrites, request)[0]
 	// Another copy may have what this one lacks.
-	if result.value.GetSearchedSince() != nil && len(allCopies.copies) > 1 {
+	if (result.err != nil || result.value.GetSearchedSince() != nil) && len(allCopies.copies) > 1 {
 		for _, other := range callRestoreCopies(ctx, allCopies, vaultv1.RestoreServiceClient.FindEarlierWrites, request) {
-			if other.err == nil && other.value.GetSearchedSince().AsTime().Before(result.value.GetSearchedSince().AsTime()) {
+			if other.err == nil && (result.err != nil || other.value.GetSearchedSince().AsTime().Before(result.value.GetSearchedSince().AsTime())) {
 				result = other
 			}
 		}

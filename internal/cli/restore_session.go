@@ -123,25 +123,16 @@ func (s *restoreSession) planRestore(ctx context.Context, specification *tessaly
 	return plan, err
 }
 
-// reviewRestore returns a plan, and what an operator is shown of it. It asks one copy after another, because a plan is
-// costly and the copies' histories can differ. A plan takes as long as its range is large, so --timeout does not apply.
+// reviewRestore returns a plan, and what an operator is shown of it.
 func (s *restoreSession) reviewRestore(ctx context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, *restorePlanOutput, error) {
 	return s.reviewRestoreWith(ctx, vaultv1.RestoreServiceClient.PlanRestore, request)
 }
 
-type planMethod = restoreMethod[*vaultv1.PlanRestoreRequest, *vaultv1.RestorePlan]
-
 func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMethod, request *vaultv1.PlanRestoreRequest,
 ) (plan *vaultv1.RestorePlan, output *restorePlanOutput, err error) {
 	request.AllowUncheckedImage = s.allowsUncheckedImage
-	var source *vaultClient
-	for index := 0; index < len(s.vault.copies) && (plan == nil || plan.GetStaleSince() != nil); index++ {
-		result := callRestoreCopies(ctx, s.vault.selectCopy(index), method, request)[0]
-		if err = selectError(err, result.err); result.err == nil && (plan == nil || result.value.GetStaleSince() == nil) {
-			plan, source = result.value, s.vault.selectCopy(index)
-		}
-	}
-	if plan == nil {
+	plan, source, err := s.findBestPlan(ctx, method, request)
+	if err != nil {
 		return nil, nil, err
 	}
 	for _, principal := range registry.ListChangedByPrincipals(request.GetSpecification()) {
@@ -178,8 +169,8 @@ func newMissingCopyError(cause error) error {
 // fails with an exit code other than exitUnavailable, no copy has.
 func (s *restoreSession) approveRestore(ctx context.Context, jobID string, specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan) error {
 	if plan.GetMayLackRevocations() {
-		// Only one copy applies each shard, and another may have archived more before a recovery. As for a plan,
-		// --timeout does not apply.
+		// Only one copy applies each shard, and another may have archived more before a recovery. So each is awaited for as
+		// long as it makes progress.
 		for _, result := range callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
 			&vaultv1.ApproveRestoreRequest{
 				JobId: jobID, Specification: specification, ValidateOnly: true, ReapplyRevocations: true, AcceptReinstatedWrites: true,
@@ -192,13 +183,10 @@ func (s *restoreSession) approveRestore(ctx context.Context, jobID string, speci
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.app.timeout)
-	defer cancel()
-	results := callRestoreCopies(ctx, s.vault, vaultv1.RestoreServiceClient.ApproveRestore,
-		&vaultv1.ApproveRestoreRequest{
-			JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(), AcceptReinstatedWrites: s.acceptsReinstatedWrites,
-			AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
-		})
+	results := s.sendApproval(ctx, &vaultv1.ApproveRestoreRequest{
+		JobId: jobID, Specification: specification, PlannedChanges: plan.GetChanges(), AcceptReinstatedWrites: s.acceptsReinstatedWrites,
+		AllowMissingCopies: s.allowsMissingCopies, AllowUncheckedImage: s.allowsUncheckedImage,
+	})
 	var errs []error
 	for _, result := range results {
 		if result.err != nil {

@@ -18,6 +18,10 @@ func (r *restoreService) DiffRestore(request *vaultv1.PlanRestoreRequest, stream
 	addRecord := func(record *vaultv1.RecordDiff) error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		// An abandoned plan may outlast this call.
+		if err := stream.Context().Err(); err != nil {
+			return err
+		}
 		if message.Records = append(message.Records, record); len(message.GetRecords()) < diffRecordsPerMessage {
 			return nil
 		}

@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -51,7 +52,9 @@ func (r *restoreService) FindEarlierWrites(ctx context.Context, request *vaultv1
 		group, ctx := errgroup.WithContext(ctx)
 		for index, shard := range shards {
 			group.Go(func() (err error) {
-				found[index], err = findEarlierWrites(ctx, shard, request.GetSpecification(), names, time.Now().Add(earlierWritesTimeout))
+				found[index], err = runUnlessStalled(ctx, func(ctx context.Context) (*vaultv1.EarlierWrites, error) {
+					return findEarlierWrites(ctx, shard, request.GetSpecification(), names, time.Now().Add(earlierWritesTimeout))
+				})
 				return err
 			})
 		}
@@ -90,6 +93,7 @@ func findEarlierWrites(ctx context.Context, shard *history.Shard, specification 
 	}
 	// ScanActivity reads whole seconds, so the windows start at whole seconds.
 	for end := target; end.UnixNano() >= intervals[0].FirstTime; {
+		watchdog.RecordProgress(ctx)
 		start := end.Truncate(earlierWritesWindow)
 		for activity, err := range shard.ScanActivity(ctx, start.UnixNano(), end.UnixNano()) {
 			if err != nil {

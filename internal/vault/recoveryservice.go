@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
@@ -144,7 +145,9 @@ func (r *recoveryService) SendShard(ctx context.Context, request *vaultv1.SendSh
 		if index < 0 {
 			return nil, status.Errorf(codes.NotFound, "store=%q is neither configured nor a member", request.GetStore())
 		}
-		row, err := r.offerShard(ctx, shard, stores[index], request)
+		row, err := runUnlessStalled(ctx, func(ctx context.Context) (*logentry.RecoveryRow, error) {
+			return r.offerShard(ctx, shard, stores[index], request)
+		})
 		s.logger.Warn("offered a shard to a recovery", "operator", s.getOperator(ctx), "request", request.String(), "source", row.GetSource(), "error", err)
 		if err != nil {
 			return nil, fmt.Errorf("send shard=%d to store=%s: %w", request.GetShard(), request.GetStore(), err)
@@ -175,6 +178,7 @@ func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, 
 	if err != nil {
 		return nil, err
 	}
+	stream = unwatchedImportStream{stream}
 	if level := transport.GetPeerFormatLevel(stream.Context()); level < offer.FormatLevel {
 		return nil, status.Errorf(codes.FailedPrecondition, "the history has format_level=%d, but the store or this vault node has format_level=%d; upgrade both",
 			offer.FormatLevel, level)
@@ -200,6 +204,21 @@ func (r *recoveryService) offerShard(ctx context.Context, shard *history.Shard, 
 		return nil, cmp.Or(err, errors.New("the store asked for the rows twice"))
 	}
 	return response.GetRecovery(), nil
+}
+
+// unwatchedImportStream keeps a wait for the store, which may be building its tables, from counting as a stall of this node.
+type unwatchedImportStream struct {
+	nodepb.RecoveryImportService_ImportShardClient
+}
+
+func (s unwatchedImportStream) Send(request *nodepb.ImportShardRequest) error {
+	defer watchdog.Suspend(s.Context())()
+	return s.RecoveryImportService_ImportShardClient.Send(request)
+}
+
+func (s unwatchedImportStream) Recv() (*nodepb.ImportShardResponse, error) {
+	defer watchdog.Suspend(s.Context())()
+	return s.RecoveryImportService_ImportShardClient.Recv()
 }
 
 func sendRows(batches history.RowBatches, stream nodepb.RecoveryImportService_ImportShardClient) error {

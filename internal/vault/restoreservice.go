@@ -74,7 +74,11 @@ func (r *restoreService) planOnCopy(ctx context.Context, request *vaultv1.PlanRe
 	planRemotely func(context.Context, grpc.ClientConnInterface) (*vaultv1.RestorePlan, error),
 ) (*vaultv1.RestorePlan, error) {
 	var parts []*vaultv1.RestorePlan
-	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) { return r.manager.PlanRestore(ctx, request, visitDiff) }, planRemotely) {
+	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.RestorePlan, error) {
+		return runUnlessStalled(ctx, func(ctx context.Context) (*vaultv1.RestorePlan, error) {
+			return r.manager.PlanRestore(ctx, request, visitDiff)
+		})
+	}, planRemotely) {
 		if result.err != nil {
 			return nil, r.describeError(ctx, request.GetSpecification(), result.err)
 		}
@@ -102,7 +106,9 @@ func (r *restoreService) ApproveRestore(ctx context.Context, request *vaultv1.Ap
 
 func (r *restoreService) approveOnCopy(ctx context.Context, request *vaultv1.ApproveRestoreRequest) (err error) {
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.ApproveRestoreResponse, error) {
-		return nil, r.manager.ApproveRestore(ctx, request, r.server.getOperator(ctx))
+		return runUnlessStalled(ctx, func(ctx context.Context) (*vaultv1.ApproveRestoreResponse, error) {
+			return nil, r.manager.ApproveRestore(ctx, request, r.server.getOperator(ctx))
+		})
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ApproveRestoreResponse, error) {
 		return vaultv1.NewRestoreServiceClient(connection).ApproveRestore(ctx, request)
 	}) {

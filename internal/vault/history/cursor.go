@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/indexfile"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -90,6 +91,12 @@ func (c *cursor) close() {
 	}
 }
 
+// continueScan records the progress of a scan, and reports whether ctx has not ended.
+func continueScan(ctx context.Context) bool {
+	watchdog.RecordProgress(ctx)
+	return ctx.Err() == nil
+}
+
 func (c *cursor) visitRows(ctx context.Context, snapshots []snapshot, visit func(*cursor, []snapshot) error) error {
 	iterator := c.iterator
 	for rowCount := 0; iterator.Valid(); rowCount++ {
@@ -97,7 +104,7 @@ func (c *cursor) visitRows(ctx context.Context, snapshots []snapshot, visit func
 		if len(key) <= tablePrefixSize+stampSize {
 			return fmt.Errorf("%w: index key=%x is not a version", segment.ErrCorrupt, key)
 		}
-		if rowCount%cancellationInterval == 0 && ctx.Err() != nil {
+		if rowCount%cancellationInterval == 0 && !continueScan(ctx) {
 			return ctx.Err()
 		}
 		c.row, c.bytesRead = append(c.row[:0], key[:len(key)-stampSize]...), c.bytesRead+int64(len(key))

@@ -108,7 +108,7 @@ func (r *Reader) scanRangeActivity(ctx context.Context, state *vaultpb.ShardStat
 		return err
 	}
 	defer func() { _ = iterator.Close() }()
-	for ; iterator.Valid() && ctx.Err() == nil; iterator.Next() {
+	for ; iterator.Valid() && continueScan(ctx); iterator.Next() {
 		var record vaultpb.ActivityRecord
 		if _, err := iterator.openRecord(&record); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 )
@@ -133,6 +134,7 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 			ranges = ranges[1:]
 			continue
 		}
+		watchdog.RecordProgress(ctx)
 		entries, err := r.ReadEntries(ctx, unread.after+1)
 		if isDamage(err) || errors.Is(err, ErrNotCovered) {
 			entries, err = r.replaceLostEntries(ctx, unread.after+1, fallbacks, lost)

@@ -30,7 +30,7 @@ func (r *Reader) LoadValues(ctx context.Context, versions []*Version) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(maxParallelReads, len(reads)) {
 		group.Go(func() error {
-			for index := next.Add(1) - 1; index < int64(len(reads)) && ctx.Err() == nil; index = next.Add(1) - 1 {
+			for index := next.Add(1) - 1; index < int64(len(reads)) && continueScan(ctx); index = next.Add(1) - 1 {
 				if err := r.loadDocuments(ctx, reads[index]); err != nil {
 					return fmt.Errorf("read document: shard=%d sequence=%d: %w", r.number, reads[index].versions[0].Sequence, r.segments.reportReadError(ctx, reads[index].start.segmentID, err))
 				}

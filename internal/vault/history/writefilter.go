@@ -79,7 +79,7 @@ func (c *cursor) skipUnwrittenRows(ctx context.Context, from, to snapshot) error
 			c.iterator.SeekGE(key[:len(key)-stampSize])
 			return nil
 		}
-		if keyCount%cancellationInterval == 0 && ctx.Err() != nil {
+		if keyCount%cancellationInterval == 0 && !continueScan(ctx) {
 			break
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -57,6 +58,7 @@ func (find FindLeaderFunc) retry(ctx context.Context, shard uint32, timeout time
 
 // retryOnLeader is retry for a call that needs more of the leader than its Client.
 func (find FindLeaderFunc) retryOnLeader(ctx context.Context, shard uint32, timeout time.Duration, call func(context.Context, Leader) error) error {
+	defer watchdog.Suspend(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
@@ -47,6 +48,8 @@ func (p *planner) describeStep(ctx context.Context, account *accountChanges, s s
 		}
 		slices.Sort(diff.GetWriters())
 	}
+	// The receiver may be slow.
+	defer watchdog.Suspend(ctx)()
 	return p.visitDiff(diff)
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -33,11 +34,13 @@ type liveComparer struct {
 // liveStream is the live rows of one kind. row is the current one, and nil at the end.
 type liveStream struct {
 	// reopen replaces stream with one that continues after row, and moves to its first row.
-	reopen  func() error
-	stream  nodepb.RestoreApplyService_ReadLiveRowsClient
-	pending []*logentry.Row
-	row     *logentry.Row
-	key     logentry.Key
+	reopen func() error
+	// recordProgress is called for each chunk.
+	recordProgress func()
+	stream         nodepb.RestoreApplyService_ReadLiveRowsClient
+	pending        []*logentry.Row
+	row            *logentry.Row
+	key            logentry.Key
 }
 
 // liveRows merges the streams of all restorable kinds.
@@ -89,7 +92,7 @@ func (l *liveComparer) openRows(ctx context.Context, names registry.NameRange) (
 
 // openLiveStream returns a stream at its first row, and waits for a change of leader, also between two rows. It ends with ctx.
 func openLiveStream(ctx context.Context, find FindLeaderFunc, request *nodepb.ReadLiveRowsRequest) (*liveStream, error) {
-	s := new(liveStream)
+	s := &liveStream{recordProgress: func() { watchdog.RecordProgress(ctx) }}
 	s.reopen = func() error {
 		// The stream outlives the context of the retries.
 		return find.retry(ctx, request.GetShard(), jobCallTimeout, func(_ context.Context, client nodepb.RestoreApplyServiceClient) (err error) {
@@ -131,6 +134,7 @@ func (s *liveStream) receiveRow() (err error) {
 		} else if err != nil {
 			return fmt.Errorf("read live rows: %w", err)
 		}
+		s.recordProgress()
 		s.pending = slices.DeleteFunc(chunk.GetRows(), func(row *logentry.Row) bool { return bytes.Compare(row.GetKey(), s.row.GetKey()) <= 0 })
 	}
 	s.row, s.pending = s.pending[0], s.pending[1:]
