@@ -43,8 +43,8 @@ skip_reason, and tokens that have expired since or whose parent is revoked, are 
 deleted, changed or revoked again after the list was made. The revoked secrets stay invalid.
 
 The new secrets go to FILE as JSON Lines, before they are issued. Only its owner can read it. To continue after
-an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice.
-Keep FILE.accounts with it, which lists the replaced accounts.`,
+an interruption or a failed line, repeat the command with the same FILE: no token is replaced twice. A line then
+fails if its replacement is no longer active, as after a restore. Keep FILE.accounts, which lists the replaced accounts.`,
 		Example: `  tessaly token reissue revoked.jsonl --output secrets.jsonl`,
 		Args:    requireArgument("LIST"),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -213,13 +213,25 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 		return fmt.Errorf("--output: %w", err)
 	}
 	results, _ := r.client.WriteBatch(ctx, operations) // Each result has its own error.
-	for index, result := range results {
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentAccounts)
+	for index := range results {
+		result := &results[index]
 		// One lifetime above the cluster's limit rejects its whole batch.
 		if client.ReasonOf(result.Err) == client.ReasonInvalidArgument {
 			_, result.Err = r.client.Write(ctx, operations[index])
 		}
+		if client.ReasonOf(result.Err) == client.ReasonAlreadyExists {
+			checks.Go(func() error {
+				result.Err = r.checkReplacement(ctx, operations[index].(client.IssueToken).TokenID)
+				return nil
+			})
+		}
+	}
+	_ = checks.Wait() // Each result has its own error.
+	for index, result := range results {
 		switch reason := client.ReasonOf(result.Err); {
-		case result.Err == nil || reason == client.ReasonAlreadyExists:
+		case result.Err == nil:
 			r.output.TokenCount++
 		case isClusterFailure(result.Err):
 			return fmt.Errorf("line %d: %w", numbers[index], result.Err)
@@ -232,6 +244,16 @@ func (r *tokenReissuer) reissueBatch(ctx context.Context, batch []*reissueLine) 
 	}
 	r.progress.reportCount(r.output.TokenCount)
 	return nil
+}
+
+// checkReplacement fails unless the token that an earlier run has issued is still active. Its ID stays used after its removal.
+func (r *tokenReissuer) checkReplacement(ctx context.Context, id string) error {
+	replacement, err := r.client.GetToken(ctx, id)
+	if client.ReasonOf(err) == client.ReasonNotFound || err == nil && replacement.State != client.StateActive {
+		return newRejection("the replacement token_id=%s of an earlier run is no longer active, so its secret is invalid; "+
+			"to replace it again, reissue this line with a new --output", id)
+	}
+	return err
 }
 
 // isUnissued reports whether the cluster lacks a replacement that the sweep cannot have removed.

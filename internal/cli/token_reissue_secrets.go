@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,11 +43,31 @@ func openSecretFile(path string) (*secretFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := lockFile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	secrets := &secretFile{file: file, newIDs: map[string]string{}, earlierAccounts: map[string]bool{}, rejectedIDs: map[string]bool{}}
 	if err := errors.Join(secrets.load(), durable.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return secrets, nil
+}
+
+// lockFile takes an exclusive lock that lasts until file is closed. Two runs would each generate a replacement.
+func lockFile(file *os.File) error {
+	inUse := fmt.Errorf("another reissue is using %s; end it, or wait for it", file.Name())
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return inUse
+	} else if err != nil {
+		return fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	// The previous holder's removeRejected may have replaced the file since it was opened.
+	opened, openedErr := file.Stat()
+	current, err := os.Stat(file.Name())
+	if err = errors.Join(openedErr, err); err == nil && !os.SameFile(opened, current) {
+		return inUse
+	}
+	return err
 }
 
 // load reads the lines of earlier runs, and drops a last one that a crash has cut short.
