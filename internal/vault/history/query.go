@@ -99,11 +99,12 @@ func readChange(c *cursor, from, to snapshot) (change *Change, changed bool, err
 		return nil, false, nil
 	}
 	change = new(Change)
+	writerIndexes := map[string]int{}
 	if change.After, err = c.readSnapshot(to); err != nil {
 		return nil, false, err
 	}
 	if after := change.After; after != nil && !after.FromImage && after.Sequence > from.sequence {
-		change.countWrite(after.Principal)
+		change.countWrite(writerIndexes, after.Principal)
 		c.step()
 	}
 	for current, inRow := c.getStamp(); inRow && current.getSequence() > from.sequence; current, inRow = c.getStamp() {
@@ -112,7 +113,7 @@ func readChange(c *cursor, from, to snapshot) (change *Change, changed bool, err
 			if err != nil {
 				return nil, false, err
 			}
-			change.countWrite(version.Principal)
+			change.countWrite(writerIndexes, version.Principal)
 		}
 		c.step()
 	}
@@ -123,13 +124,13 @@ func readChange(c *cursor, from, to snapshot) (change *Change, changed bool, err
 	return change, true, nil
 }
 
-func (c *Change) countWrite(principal string) {
-	for index := range c.Writers {
-		if c.Writers[index].Principal == principal {
-			c.Writers[index].WriteCount++
-			return
-		}
+// countWrite keeps each principal's index in Writers in writerIndexes.
+func (c *Change) countWrite(writerIndexes map[string]int, principal string) {
+	if index, found := writerIndexes[principal]; found {
+		c.Writers[index].WriteCount++
+		return
 	}
+	writerIndexes[principal] = len(c.Writers)
 	c.Writers = append(c.Writers, Writer{Principal: principal, WriteCount: 1})
 }
 

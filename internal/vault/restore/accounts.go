@@ -25,6 +25,8 @@ type accountChanges struct {
 	isTruncated bool
 	// writers counts the writes to account and token rows. A write to a document also writes its owner's row.
 	writers []history.Writer
+	// writerIndexes has each principal's index in writers. Every exchanged token is a principal.
+	writerIndexes map[string]int
 	// target is the account row at the target time, or nil if the name had none.
 	target      *logentry.AccountRow
 	blockedUIDs []uint64
@@ -45,7 +47,8 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 		}
 		for change, err := range c.scan(ctx, c.names.Intersect(registry.NameRange{Start: start})) {
 			if err == nil && (account == nil || account.name != string(change.key.Name)) {
-				err, account = emitAccount(), &accountChanges{name: string(change.key.Name), blockedUIDs: c.blockedUIDs[string(change.key.Name)]}
+				name := string(change.key.Name)
+				err, account = emitAccount(), &accountChanges{name: name, blockedUIDs: c.blockedUIDs[name], writerIndexes: map[string]int{}}
 			}
 			if err != nil {
 				return err
@@ -69,19 +72,18 @@ func (a *accountChanges) addChange(change *rowChange, maxRows int) {
 		return
 	}
 	for _, writer := range change.writers {
-		if index := a.findWriter(writer.Principal); index >= 0 {
+		if index, found := a.writerIndexes[writer.Principal]; found {
 			a.writers[index].WriteCount += writer.WriteCount
 		} else {
-			a.writers = append(a.writers, writer)
+			a.writerIndexes[writer.Principal], a.writers = len(a.writers), append(a.writers, writer)
 		}
 	}
 }
 
-func (a *accountChanges) findWriter(principal string) int {
-	return slices.IndexFunc(a.writers, func(writer history.Writer) bool { return writer.Principal == principal })
+func (a *accountChanges) hasWriter(principal string) bool {
+	_, found := a.writerIndexes[principal]
+	return found
 }
-
-func (a *accountChanges) hasWriter(principal string) bool { return a.findWriter(principal) >= 0 }
 
 func (c *comparison) loadTarget(ctx context.Context, account *accountChanges) (err error) {
 	row := new(logentry.AccountRow)
