@@ -25,6 +25,10 @@ last uses, so a removed node learns of its removal and `cluster status` works th
 were removed earlier, but a rebuild and a forced recovery are driven through non-members. The rule is by name, because the serial number of a dead node's
 certificate is unknown to the cluster.
 
+**A mistake.** At first a node did not probe a removed peer either. One that was down while the peer was added again then never learned of that, and a
+recovery ignored the newest log. `TestApprovalContinuesFromAStoreThatTheSurvivorDoesNotKnow` caught it. A node now takes a newer topology from a removed peer whose address is
+still in its `[peers]`. And a removal from before a recovery is not final: such a node may offer its log and its revocations, but still gets no read or write.
+
 **Cost.** Eight bytes in each probe. One wrong entry in one store's file now takes effect everywhere.
 
 **Tests.** `TestDenialOfOneStoreHoldsAtEveryMember` and `TestRemovedNodeLosesItsAccessUntilItIsAddedAgain`.

@@ -40,8 +40,8 @@ type Topology struct {
 	LostStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// How many voters each group should have in each of its three zones. Zero means one.
 	VotersPerZone uint32 `protobuf:"varint,20,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
-	// The sorted names of the former members with node certificates. Other nodes refuse them until they are added again.
-	RemovedNodeNames []string `protobuf:"bytes,70,rep,name=removed_node_names,json=removedNodeNames,proto3" json:"removed_node_names,omitempty"`
+	// By name, the last version with each removed member that had a node certificate. Other nodes refuse it until it is added again.
+	RemovedNodes map[string]uint64 `protobuf:"bytes,70,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The results of the operators' requests within registry.RequestRetention, oldest first.
 	RecentChanges []*ChangeResult `protobuf:"bytes,60,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -148,9 +148,9 @@ func (x *Topology) GetVotersPerZone() uint32 {
 	return 0
 }
 
-func (x *Topology) GetRemovedNodeNames() []string {
+func (x *Topology) GetRemovedNodes() map[string]uint64 {
 	if x != nil {
-		return x.RemovedNodeNames
+		return x.RemovedNodes
 	}
 	return nil
 }
@@ -714,7 +714,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\x92\x05\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xf7\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -727,12 +727,15 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12Y\n" +
 	"\x10former_addresses\x18\f \x03(\v2..tessaly.node.v1.Topology.FormerAddressesEntryR\x0fformerAddresses\x12$\n" +
 	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x12&\n" +
-	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12,\n" +
-	"\x12removed_node_names\x18F \x03(\tR\x10removedNodeNames\x12D\n" +
+	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12P\n" +
+	"\rremoved_nodes\x18F \x03(\v2+.tessaly.node.v1.Topology.RemovedNodesEntryR\fremovedNodes\x12D\n" +
 	"\x0erecent_changes\x18< \x03(\v2\x1d.tessaly.node.v1.ChangeResultR\rrecentChanges\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11RemovedNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"D\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\farrival_time\x18\x02 \x01(\x10R\varrivalTime\"|\n" +
@@ -791,7 +794,7 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*Topology)(nil),          // 0: tessaly.node.v1.Topology
 	(*ChangeRequest)(nil),     // 1: tessaly.node.v1.ChangeRequest
@@ -802,20 +805,22 @@ var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*Contradiction)(nil),     // 6: tessaly.node.v1.Contradiction
 	(*ContradictionList)(nil), // 7: tessaly.node.v1.ContradictionList
 	nil,                       // 8: tessaly.node.v1.Topology.FormerAddressesEntry
+	nil,                       // 9: tessaly.node.v1.Topology.RemovedNodesEntry
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
 	3, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
 	4, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
 	4, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
 	8, // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
-	2, // 4: tessaly.node.v1.Topology.recent_changes:type_name -> tessaly.node.v1.ChangeResult
-	5, // 5: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
-	6, // 6: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 4: tessaly.node.v1.Topology.removed_nodes:type_name -> tessaly.node.v1.Topology.RemovedNodesEntry
+	2, // 5: tessaly.node.v1.Topology.recent_changes:type_name -> tessaly.node.v1.ChangeResult
+	5, // 6: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
+	6, // 7: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -829,7 +834,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

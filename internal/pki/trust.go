@@ -77,8 +77,8 @@ type trust struct {
 }
 
 type rejection struct {
-	err    error
-	expiry time.Time
+	err  error
+	time time.Time
 }
 
 type verification struct {
@@ -145,7 +145,8 @@ func (t *trust) getVerification(chain []*x509.Certificate, now time.Time) (verif
 	t.verifiedMutex.RLock()
 	rejected := t.rejected[chainKey]
 	t.verifiedMutex.RUnlock()
-	if now.Before(rejected.expiry) {
+	// A caller may ask about an earlier time, to identify a certificate that has expired.
+	if age := now.Sub(rejected.time); age >= 0 && age < rejectionLifetime {
 		return verification{}, rejected.err
 	}
 
@@ -157,7 +158,7 @@ func (t *trust) getVerification(chain []*x509.Certificate, now time.Time) (verif
 			clear(t.rejected)
 		}
 		err = fmt.Errorf("reject certificate %q (%s): %w", leaf.Subject.CommonName, FormatSerial(leaf), err)
-		t.rejected[chainKey] = rejection{err, now.Add(rejectionLifetime)}
+		t.rejected[chainKey] = rejection{err, now}
 		return verification{}, err
 	}
 	if len(t.verified) >= maxVerifiedCertificates {

@@ -124,10 +124,13 @@ func (c *Cache) IsRestricted(name string) bool {
 	return member.GetRestricted()
 }
 
-// IsRemoved reports whether an operator has removed the member with this name and a node certificate, and has not added it again.
-func (c *Cache) IsRemoved(name string) bool {
+// FindRemoval reports whether an operator has removed the member with this name and a node certificate. isFinal is false after a
+// later recovery. That may have continued from an outdated topology, so the node may have been added again, and have the newest log.
+func (c *Cache) FindRemoval(name string) (isRemoved, isFinal bool) {
 	current := c.current.Load()
-	return (current.byName[name] == nil || current.byName[name].Restricted) && slices.Contains(current.topology.GetRemovedNodeNames(), name)
+	version, isListed := current.topology.GetRemovedNodes()[name]
+	isRemoved = isListed && (current.byName[name] == nil || current.byName[name].Restricted)
+	return isRemoved, isRemoved && version >= current.topology.GetMetadata().GetEpoch()
 }
 
 // NodeByName returns the node with the given name.

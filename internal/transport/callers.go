@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // removedNodeMethods let a node learn of its removal, show the status, and report the uses of its last checks. They neither
@@ -20,9 +22,22 @@ var removedNodeMethods = []string{
 	nodepb.LastUseService_ReportUses_FullMethodName,
 }
 
+// recoveryServices let a node whose removal is not final offer its log and its revocations.
+var recoveryServices = []string{nodepb.RecoveryPeerService_ServiceDesc.ServiceName, nodepb.MembershipService_ServiceDesc.ServiceName}
+
+func isAllowedByMembership(members *topology.Cache, name, fullMethod string) bool {
+	isRemoved, isFinal := members.FindRemoval(name)
+	return !isRemoved || slices.Contains(removedNodeMethods, fullMethod) || !isFinal && slices.Contains(recoveryServices, parseService(fullMethod))
+}
+
+func parseService(fullMethod string) string {
+	service, _, _ := strings.Cut(strings.TrimPrefix(fullMethod, "/"), "/")
+	return service
+}
+
 // checkCaller applies the rules that depend on the topology, and so can change during a stream.
 func (n *NodeServer) checkCaller(ctx context.Context, caller pki.Identity, fullMethod string) error {
-	if caller.Role == pki.RoleNode && n.members != nil && n.members.IsRemoved(caller.Name) && !slices.Contains(removedNodeMethods, fullMethod) {
+	if caller.Role == pki.RoleNode && n.members != nil && !isAllowedByMembership(n.members, caller.Name, fullMethod) {
 		// A removed gateway passes the code on, and its clients must fail over.
 		return status.Errorf(codes.Unavailable, "node=%q was removed from the cluster; 'tessaly cluster add-node' admits it again", caller.Name)
 	}

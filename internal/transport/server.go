@@ -98,8 +98,7 @@ func (n *NodeServer) authorizeCall(ctx context.Context, fullMethod string) error
 	if err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
-	service, _, _ := strings.Cut(strings.TrimPrefix(fullMethod, "/"), "/")
-	if !isServiceAllowed(identity.Role, service) {
+	if !isServiceAllowed(identity.Role, parseService(fullMethod)) {
 		return status.Errorf(codes.PermissionDenied, "identity=%s may not call %s", identity, fullMethod)
 	}
 	if identity.Role == pki.RoleGateway && n.members != nil {

@@ -223,9 +223,6 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if name != m.options.Name && m.options.Topology.IsRestricted(name) {
 		return nil, fmt.Errorf("node %q has a gateway certificate, so its topology and clock do not count", name)
 	}
-	if name != m.options.Name && m.options.Topology.IsRemoved(name) {
-		return nil, fmt.Errorf("node %q was removed from the cluster; delete it from [peers]", name)
-	}
 	connection, err := m.options.Dialer.DialNode(name, transport.LaneControl)
 	if err != nil {
 		return nil, err
@@ -241,7 +238,12 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if err != nil {
 		return nil, err
 	}
-	return report, m.options.Topology.Adopt(report.Topology)
+	// This is first, because the peer may have been added again while this node was down.
+	err = m.options.Topology.Adopt(report.Topology)
+	if _, isFinal := m.options.Topology.FindRemoval(name); isFinal && name != m.options.Name {
+		return nil, fmt.Errorf("node %q was removed from the cluster; delete it from [peers]", name)
+	}
+	return report, err
 }
 
 // sendTopology updates a store that may know none of the current stores, and so cannot ask them. A gateway or a replaced

@@ -75,7 +75,9 @@ func addNode(next *nodepb.Topology, added *nodepb.Node) error {
 		next.Nodes = append(next.Nodes, added)
 		slices.SortFunc(next.Nodes, compareNames)
 		// A gateway that joins by itself must not readmit the node certificate of its name.
-		next.RemovedNodeNames = slices.DeleteFunc(next.RemovedNodeNames, func(name string) bool { return name == added.Name && !added.Restricted })
+		if !added.Restricted {
+			delete(next.RemovedNodes, added.Name)
+		}
 	} else if !isDescribedBy(existing, added) {
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS,
 			"node %q is already a member, with zone=%q node_address=%q", existing.Name, existing.Zone, existing.NodeAddress)
@@ -129,7 +131,10 @@ func removeNode(view *clusterView, next *nodepb.Topology, name string) error {
 		}
 	}
 	if node := findNode(next, name); node != nil && !node.Restricted {
-		next.RemovedNodeNames = slices.Compact(slices.Sorted(slices.Values(append(next.RemovedNodeNames, name))))
+		if next.RemovedNodes == nil {
+			next.RemovedNodes = map[string]uint64{}
+		}
+		next.RemovedNodes[name] = next.Version
 	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node *nodepb.Node) bool { return node.Name == name })
 	return nil

@@ -68,7 +68,8 @@ func (s *membershipService) Probe(ctx context.Context, request *nodepb.ProbeRequ
 
 func (s *membershipService) isCallerRemoved(ctx context.Context) bool {
 	caller, _ := s.manager.options.Credentials.IdentifyCaller(ctx) // The server has authenticated it.
-	return caller.Role == pki.RoleNode && s.manager.options.Topology.IsRemoved(caller.Name)
+	_, isFinal := s.manager.options.Topology.FindRemoval(caller.Name)
+	return caller.Role == pki.RoleNode && isFinal
 }
 
 func (s *membershipService) ProposeBootstrap(ctx context.Context, proposed *nodepb.Topology) (*nodepb.Topology, error) {
