@@ -191,6 +191,10 @@ func (m *Monitor) probeRepeatedly(ctx context.Context, name string) {
 	for pause := rand.N(m.schedule.Load().getInterval(name)); ctx.Err() == nil; pause = m.schedule.Load().getInterval(name) {
 		sent, sentOrigin := m.options.Clock.Monotonic(), m.options.Clock.ReadOrigin()
 		report, err := m.Probe(ctx, name)
+		// This follows the probe, because the peer may have been added again while this node was down.
+		if _, isFinal := m.options.Topology.FindRemoval(name); isFinal && name != m.options.Name {
+			report, err = nil, fmt.Errorf("node %q was removed from the cluster; delete it from [peers]", name)
+		}
 		// The provisional evidence of an unreachable store ends, since the vault reports it to the others too.
 		_ = m.options.Topology.RecordContradictions(name, report.GetContradictions()) // The next probe repeats a failed write.
 		if err == nil {
@@ -238,12 +242,7 @@ func (m *Monitor) Probe(ctx context.Context, name string) (*nodepb.ProbeResponse
 	if err != nil {
 		return nil, err
 	}
-	// This is first, because the peer may have been added again while this node was down.
-	err = m.options.Topology.Adopt(report.Topology)
-	if _, isFinal := m.options.Topology.FindRemoval(name); isFinal && name != m.options.Name {
-		return nil, fmt.Errorf("node %q was removed from the cluster; delete it from [peers]", name)
-	}
-	return report, err
+	return report, m.options.Topology.Adopt(report.Topology)
 }
 
 // sendTopology updates a store that may know none of the current stores, and so cannot ask them. A gateway or a replaced
