@@ -18,7 +18,7 @@ func TestReviewOfAJobIsItsDiffAtTheFence(t *testing.T) {
 	target := c.commitWrite(client.CreateAccount{Name: "shop/old"}).CommitTime
 	c.commitWrite(client.CreateAccount{Name: "shop/before-fence"})
 	jobID := c.openRestore("shop/", target)
-	c.commitWrite(client.CreateAccount{Name: "shop/after-fence"})
+	c.waitForArchive(c.commitWrite(client.CreateAccount{Name: "shop/after-fence"}).CommitTime)
 
 	var plan struct {
 		JobID           string `json:"job_id"`
