@@ -10,6 +10,10 @@ and waiting replicas confirmed its grants.
 **Fix.** The voters whose waits have ended must be in every quorum, and the replica must have their committed positions. The exemption for earlier releases is gone. A waiting replica confirms no leader, also not as a gateway's local store.
 It still confirms a leader that is waiting too, because that leader sends no grant, and needs the confirmation to tell a gateway that it knows more than the stores.
 
+**A wrong first fix.** A model-run test read "every quorum" more closely than I had. Of six voters, one was demoted, three of the remaining five acknowledged a revocation, and those three returned to backups. The other three are in every quorum
+of six, which the backups still had as their configuration, and which the leader soon restored. So a replica now first applies the log that the others have reported, and a shard keeps its voters until a quorum of them has ended its wait.
+The same check keeps a move from promoting two waiting learners, which would have waited for each other while the vault was down.
+
 **Tests.** `TestLaggingVoterDoesNotEndTheWaitOfBackups` on real processes, and `TestColdStartRuleForOtherVoters` and `TestColdStartRuleForTheVault` with their mutants.
 
 **Cost.** None was measurable for a restart of one store. If two of three voters reboot together, they now need the vault.

@@ -92,4 +92,4 @@ A waiting leader now refuses writes, which a recovery might discard. Tests that 
 
 If most stores restart or pause while most copies are down, the shard now waits for the vault or an operator, where it served after 5 s.
 
-**Tests.** The tests `TestColdStartRule*` in `internal/store` cover each rule, and `TestHistoryTestsDetectRemovedRules` requires them to fail for each of 21 mutants.
+**Tests.** The tests `TestColdStartRule*` in `internal/store` cover each rule, and `TestHistoryTestsDetectRemovedRules` requires them to fail for each of 24 mutants.

@@ -192,3 +192,35 @@ func TestTrustDiskEndsAColdStartWithoutTheVault(t *testing.T) {
 	c.waitUntil(func() error { return c.vaultRunner.buildCommand("--yes", "vault", "epoch", "open").Run() })
 	c.waitForArchive(revocation.CommitTime)
 }
+
+// The three stores that keep running are in every quorum of the six voters, but not of the five that acknowledge the revocation.
+func TestDemotedVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2, VotersPerZone: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	restored := []string{"a1", "a2", "b1"}
+	countVoters := func(expected int) func() error {
+		return func() error {
+			return checkCount("voter_count", len(c.getReplica("b2", ledgerAccount).GetVoters()), expected)
+		}
+	}
+	for _, name := range restored {
+		require.NoError(t, errors.Join(c.KillNodes(name), c.SaveData(name)))
+		c.startNodes(name)
+		require.NoError(t, c.WaitUntilReady(c.ctx, name))
+	}
+	c.waitUntil(countVoters(6))
+	require.NoError(t, errors.Join(c.Isolate("c1"), c.Isolate("c2")))
+	c.waitUntil(countVoters(5))
+	c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	require.NoError(t, c.Isolate("b2"))
+	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
+	for _, name := range restored {
+		require.NoError(t, c.RestoreData(name))
+	}
+	require.NoError(t, c.Heal())
+	c.watchNeverValid(subject.Token)
+	c.rebootStores(restored...)
+	c.waitUntilVerified(restored...)
+	c.requireColdStartWait("a1", subject.Token)
+}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
@@ -30,6 +33,9 @@ type coldStartWait struct {
 	// voterPositions has the first committed position that each other voter has reported with its own wait ended. Later ones
 	// are ignored, because a follower of a busy shard may always lack the newest.
 	voterPositions map[uint64]*logentry.Position
+	// requiredIndex is the end of the log once that had everything that the other voters reported, or zero. The configuration
+	// before it may lack a change that those voters know of.
+	requiredIndex uint64
 	// foundedEpoch is the epoch whose first state the replica has awaited as one of its first voters, or zero.
 	foundedEpoch uint64
 	// reason is the WaitReason of the last evaluation.
@@ -136,20 +142,61 @@ func (r *replica) compareHistory(wait *coldStartWait) WaitReason {
 	}
 	// A mark or seal proves the disk current, but not the epoch: machines that a recovery has left out have theirs too.
 	isResumed := r.raft.IsCompared() && len(wait.voterPositions) > 0
-	if isResumed || wait.intersectsEveryQuorum(configuration.Voters) && wait.intersectsEveryQuorum(configuration.OutgoingVoters) {
+	if isResumed || r.hasVotersInEveryQuorum(wait) {
 		return waitEnded
 	}
 	return r.compareWithVault()
 }
 
-// recordVoterPosition ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
+// hasVotersInEveryQuorum requires that the replica has the positions in wait. See validateVoters for later configurations.
+func (r *replica) hasVotersInEveryQuorum(wait *coldStartWait) bool {
+	state := r.raft.Status()
+	if state.Recovering || !wait.intersectsEveryQuorum(state.Configuration.Voters) || !wait.intersectsEveryQuorum(state.Configuration.OutgoingVoters) {
+		wait.requiredIndex = 0
+		return false
+	}
+	wait.requiredIndex = cmp.Or(wait.requiredIndex, state.LastIndex)
+	return state.AppliedIndex >= wait.requiredIndex
+}
+
+// validateVoters extends multiraft.Options.ValidateVoters. A shard that cannot serve keeps its voters, because only their quorums
+// bound who may have a lost write. A change also needs enough new voters whose waits have ended, or it would stop the shard.
+func (s *Store) validateVoters(group uint32, voters []uint64) error {
+	if r := s.getReplica(group - GetGroup(0)); r != nil && s.options.ArchiveCopyCount > 0 {
+		current := r.raft.Status().Configuration
+		isUnchanged := slices.Equal(slices.Sorted(slices.Values(voters)), current.Voters)
+		canServe := current.HasQuorum(r.hasEndedWait) && multiraft.Configuration{Voters: voters}.HasQuorum(r.hasEndedWait)
+		if !isUnchanged && !canServe {
+			return fmt.Errorf("too few voters of shard=%d have ended their cold-start wait", r.shard)
+		}
+	}
+	if validate := s.options.Raft.ValidateVoters; validate != nil {
+		return validate(group, voters)
+	}
+	return nil
+}
+
+// hasEndedWait takes this store or another.
+func (r *replica) hasEndedWait(storeID uint64) bool {
+	if storeID == r.store.id {
+		return !r.isInColdStartWait()
+	}
+	report, _ := r.store.options.GetPeerReport(storeID)
+	return r.isEndedBy(report.GetComparedShards(), storeID)
+}
+
+// isEndedBy ignores the report of an earlier incarnation, whose disk may have been replaced with a backup since.
+func (r *replica) isEndedBy(compared *nodepb.ComparedShards, storeID uint64) bool {
+	return slices.Contains(compared.GetShards(), r.shard) && compared.GetIncarnation() >= r.store.GetIncarnation(storeID)
+}
+
 func (r *replica) recordVoterPosition(wait *coldStartWait, storeID uint64) {
 	if _, isRecorded := wait.voterPositions[storeID]; isRecorded || storeID == r.store.id {
 		return
 	}
 	report, probeTime := r.store.options.GetPeerReport(storeID)
 	compared := report.GetComparedShards()
-	if probeTime > wait.startTime && slices.Contains(compared.GetShards(), r.shard) && compared.GetIncarnation() >= r.store.GetIncarnation(storeID) {
+	if probeTime > wait.startTime && r.isEndedBy(compared, storeID) {
 		wait.voterPositions[storeID] = compared.GetPositions()[r.shard]
 	}
 }

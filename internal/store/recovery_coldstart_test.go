@@ -101,7 +101,7 @@ func (c *coldCluster) setEndedReport(node *testNode, position *logentry.Position
 // requireWaitReason evaluates a new wait that has started at startTime.
 func (n *testNode) requireWaitReason(expected WaitReason, startTime time.Duration, rule string) {
 	n.cluster.t.Helper()
-	wait := &coldStartWait{startTime: startTime, voterPositions: map[uint64]*logentry.Position{}}
+	wait := &coldStartWait{startTime: startTime, requiredIndex: 1, voterPositions: map[uint64]*logentry.Position{}}
 	require.Equal(n.cluster.t, expected, n.store.getReplica(0).findWaitReason(wait), "rule 18: "+rule)
 }
 
@@ -177,6 +177,7 @@ func TestColdStartRuleForOtherVoters(t *testing.T) {
 	node, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.setEndedReport(second, c.archived)
 	node.requireWaitReason(WaitForVaultMajority, 0, "one lagging voter")
+	require.Error(t, node.store.validateVoters(GetGroup(0), []uint64{second.id}), "rule 18: change of the voters during the wait")
 	c.peerReports.Store(third.id, &nodepb.ProbeResponse{ComparedShards: third.store.DescribeComparedShards(true)})
 	node.requireWaitReason(WaitForVaultMajority, 0, "verified voter in its wait")
 	c.peerReports.Store(third.id, &nodepb.ProbeResponse{Node: &nodepb.Node{FormatLevel: logentry.FormatLevel - 1}})
@@ -186,6 +187,10 @@ func TestColdStartRuleForOtherVoters(t *testing.T) {
 	c.setEndedReport(third, c.archived)
 	node.requireWaitReason(WaitForVaultMajority, testProbeTime+1, "earlier probe")
 	node.requireWaitReason(waitEnded, 0, "voters in every quorum")
+	lagging := &coldStartWait{requiredIndex: 1 << 30, voterPositions: map[uint64]*logentry.Position{}}
+	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(lagging), "rule 18: configuration that may be outdated")
+	require.NoError(t, node.store.validateVoters(GetGroup(0), []uint64{second.id, third.id}))
+	require.Error(t, node.store.validateVoters(GetGroup(0), []uint64{node.id, second.id}), "rule 18: new voters in their wait")
 	c.peerReports.Store(third.id, &nodepb.ProbeResponse{ComparedShards: &nodepb.ComparedShards{Incarnation: third.store.GetIncarnation(third.id) - 1, Shards: []uint32{0}}})
 	node.requireWaitReason(WaitForVaultMajority, 0, "voter's earlier incarnation")
 }

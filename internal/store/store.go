@@ -184,6 +184,7 @@ func (s *Store) openHost() (err error) {
 	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
+	options.ValidateVoters = s.validateVoters
 	s.host, err = multiraft.Open(options)
 	return err
 }

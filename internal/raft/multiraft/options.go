@@ -64,7 +64,7 @@ type Options struct {
 	BootID string
 	// ElectionTimeout is the silence after which followers replace their leader. Later attempts wait up to twice that.
 	ElectionTimeout time.Duration
-	// ValidateVoters can veto the voter set of a configuration change. It must not call the host.
+	// ValidateVoters can veto the voter set of a configuration change. It is called without any lock of the host.
 	ValidateVoters func(group uint32, voters []uint64) error
 	// ListBootstrapVoters returns the voters with which Bootstrap is called for the group on this store, or nil if it is not.
 	// A leader's contact can precede that call. It must not block or call the host.
