@@ -18,6 +18,8 @@ commit times were earlier than the replica's, or if the shard had dropped the ro
 **Fix.** A history that continues the replica's has, up to the replica's sequence, only discontinuities that the replica has too. A rollback adds one that it lacks. Before it deletes a moved replica, a store asks a placed store for the
 two discontinuities around its position. A discontinuity that the bounded row drops now gets a row of its own, once every member is upgraded. A diverged or contradicted replica is neither removed nor replaced, and the status names it after a move too.
 
+**A wrong first fix.** It read the log with a call that waits for a retired replica's tasks, and receiving a snapshot is one of them. A store that returned after `trust-disk` deadlocked in one of five model-run tests.
+
 **Tests.** `TestMoveKeepsTheOnlyReplicaWithARevocation` on real processes. `TestSnapshotOfARolledBackLeaderStopsTheReplica`, `TestMovedReplicaIsKeptUnlessTheGroupHasItsHistory` and `TestShardKeepsEveryDiscontinuity` have eight mutants.
 
 **Cost.** One call for each moved replica, and a permanent row of about 40 bytes for each election beyond the 64th. I timed neither. The drain of a store with such a replica does not finish.

@@ -23,7 +23,8 @@ type ownHistory struct {
 }
 
 func (r *replica) readOwnHistory() (*ownHistory, error) {
-	log, err := r.readSurvivingLog()
+	// A recovery may retire the replica while it receives a snapshot, and ReadTail would then wait for its own caller.
+	log, err := r.readLogWith(r.raft.ReadCurrentTail)
 	if err != nil {
 		return nil, err
 	}

@@ -22,13 +22,15 @@ type survivingLog struct {
 	committed, last *logentry.Position
 }
 
-func (r *replica) readSurvivingLog() (*survivingLog, error) {
+func (r *replica) readSurvivingLog() (*survivingLog, error) { return r.readLogWith(r.raft.ReadTail) }
+
+func (r *replica) readLogWith(readTail func(first uint64) ([]multiraft.Entry, uint64, error)) (*survivingLog, error) {
 	applied := r.applier.applied.get()
 	first := applied.GetIndex() + 1
 	if applied.GetIndex() == 0 {
 		first = r.raft.FirstIndex()
 	}
-	raftEntries, commitIndex, err := r.raft.ReadTail(first)
+	raftEntries, commitIndex, err := readTail(first)
 	if err != nil {
 		return nil, err
 	}

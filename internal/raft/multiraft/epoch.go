@@ -124,6 +124,11 @@ func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, e
 	if r.IsRetired() {
 		r.tasks.Wait()
 	}
+	return r.ReadCurrentTail(first)
+}
+
+// ReadCurrentTail is ReadTail that does not wait for a retired replica's state machine calls, so that those can use it.
+func (r *Replica) ReadCurrentTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
 	if err := r.host.log.WaitDurable(); err != nil {
 		return nil, 0, err
 	}
