@@ -14,6 +14,9 @@ It still confirms a leader that is waiting too, because that leader sends no gra
 of six, which the backups still had as their configuration, and which the leader soon restored. So a replica now first applies the log that the others have reported, and a shard keeps its voters until a quorum of them has ended its wait.
 The same check keeps a move from promoting two waiting learners, which would have waited for each other while the vault was down.
 
+**A second mistake.** Waiting replicas also refused to confirm a task without an entry. A vault copy withdraws its evidence against a recovered shard only after such a task, and that evidence keeps the replicas waiting, so CI saw a shard
+wait forever. Those tasks now count waiting replicas, as a commit does.
+
 **Tests.** `TestLaggingVoterDoesNotEndTheWaitOfBackups` on real processes, and `TestColdStartRuleForOtherVoters` and `TestColdStartRuleForTheVault` with their mutants.
 
 **Cost.** None was measurable for a restart of one store. If two of three voters reboot together, they now need the vault.

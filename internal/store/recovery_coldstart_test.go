@@ -112,6 +112,10 @@ func requireWaitingLeader(t *testing.T, leader *testNode) {
 	require.ErrorContains(t, err, "compared with the vault", "rule 18: read")
 	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "compared with the vault", "rule 18: write")
 	require.Zero(t, leader.store.ReadConfirmableTerm(0)+leader.store.ConfirmTerm(0), "rule 18: local store")
+	_, err = leader.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
+		return registry.Outcome{NeedsNoEntry: true}, nil
+	}})
+	require.NoError(t, err, "the vault must be able to read the recovery of a waiting shard")
 	gateway := subscribe(t, leader, 0)
 	// A grant would precede the updates of the later entries.
 	for range 10 {

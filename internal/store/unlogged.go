@@ -10,7 +10,8 @@ func (l *leader) finishWithoutEntry(jobs []*job) {
 	sequence, shard := l.position.GetSequence(), l.replica.shard
 	go func() {
 		confirmed := make(chan bool, 1)
-		claims := []multiraft.Claim{{Group: GetGroup(shard), Term: l.term}}
+		// Like a commit, this counts replicas in their cold-start wait, whose end may depend on the vault's merge of revocations.
+		claims := []multiraft.Claim{{Group: GetGroup(shard), Term: l.term, IsComparison: true}}
 		err := l.replica.store.confirmLeadership(claims, func(outcomes []multiraft.Confirmation) { confirmed <- outcomes[0].Confirmed })
 		if err != nil || !<-confirmed || l.releasedSequence.waitUntil(l.ctx, func(released uint64) bool { return released >= sequence }) != nil {
 			err = buildNotLeaderError(shard)

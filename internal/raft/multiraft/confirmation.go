@@ -30,7 +30,7 @@ type Claim struct {
 	// GatewayStoreIncarnation is the gateway store's incarnation, and LeaderIncarnation the highest one of this store that the
 	// gateway store knew after that reading. The gateway store does not count if either process has been superseded.
 	GatewayStoreIncarnation, LeaderIncarnation uint64
-	// IsComparison means that the outcome will prove nobody current, so that replicas in their cold-start wait may confirm.
+	// IsComparison means that the outcome will prove no gateway current, so that replicas in their cold-start wait may confirm.
 	IsComparison bool
 }
 
