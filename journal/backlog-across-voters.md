@@ -41,6 +41,9 @@ Only the last row of each table was built.
 | The vault or the metadata group assigns them | The vault is absent, and the metadata group may have no leader. |
 | An order from the topology, and a deletion only of what earlier voters report in two zones | It adapts to a voter that is down or full, and to one busy shard, because the next voter keeps whatever it does not see kept. |
 
+The order is greedy. Its first version counted only each store's shards, and a test with three shards on six stores showed its fault: the last shard found both idle stores
+in one zone, so another store kept two. Ties now go to the zone that keeps the fewest.
+
 ## Why deletions leave two zones
 
 Within one topology, a store relies only on voters that precede it. The first voters that have an entry in two zones therefore have nobody to rely on, and keep it.
@@ -65,3 +68,26 @@ the others' stale reports that they still have them. A store now remembers the r
 The margin above `store.minimum_free_space` absorbs what the store writes before it can react: four memtables, four segments, and half of the minimum for the writes of one
 interval. It is defended in two steps. When the free space reaches the margin, the Raft log is truncated. If that fails to keep half of the margin free, because a flush is late or a follower holds the
 log, the newest saved files are deleted, four times a second. With one threshold for both, each second's writes would have eroded the saved entries while the truncation was under way.
+
+## Scaled-down runs
+
+Each store had a disk of 160 MiB and a minimum of 16 MiB, with 8 MiB of retained log, segments of 1 MiB and memtables of 2 MiB. An admin token overwrote 240 documents of
+64 KiB while the vault was cut off, and an operator continued after the first refusal. At this size both builds leave 48 MiB free, so the runs show the division alone. Each row
+is one run on three cores of an overloaded machine, at 1 to 6 MiB/s.
+
+| Layout | Build | Written, MiB | First refusal | First discard | Shards with a gap | Least free, MiB |
+|---|---|---|---|---|---|---|
+| 12 shards, three voters on three stores | Before | 140 | 43 | Not logged | 12 | 38 |
+| | After | 100 | None | None | 0 | 56 |
+| | After | 220 | 108 | 126 | 12 | 36 |
+| 24 shards, six voters on nine stores | Before | 200 | 68 | Not logged | 24 | 43 |
+| | After | 320 | None | None | 0 | 42 |
+| | After | 420 | 357 | 376 | 24 | 39 |
+
+The earlier build's refusals put a store's budget at 86 and 97 MiB, which is 86 and 145 MiB of writes. So the division gained 1.5 times with three voters, and 2.6 times
+with six, where six shards of sixteen allow 2.7. Three of the nine stores keep six shards and the others five, and those three fill first.
+
+With a ten-minute outage scaled by 1/64 (276 MiB disks, 150 MiB written), the nine stores lost and refused nothing, and 158 MiB stayed free.
+
+These runs preceded the tie-break by zone, and the change by which the vault archives the stores' entries before an image. In the run of 320 MiB, 5 of the 72 shards of the three copies took an image when the vault returned, and then filled the gap from the stores. Their first poll had
+probably reached only voters that did not keep the shard.

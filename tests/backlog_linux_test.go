@@ -12,7 +12,7 @@ func TestOutageThatExceedsEachDiskLosesAndRefusesNothing(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	c := startIdleRestoreCluster(t, devcluster.Options{VotersPerZone: 2, ShardCount: 6, ConfigOverrides: map[string]any{
+	c := startIdleRestoreCluster(t, devcluster.Options{VotersPerZone: 2, ShardCount: 3, ConfigOverrides: map[string]any{
 		"store.minimum_free_space": "16MiB", "store.memtable_size": "4MiB", "store.flush_interval": "1s",
 		"raft.retained_log_size": "4MiB", "raft.segment_size": "2MiB",
 	}})

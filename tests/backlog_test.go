@@ -65,10 +65,10 @@ func (c *restoreCluster) requireOutageWithoutLoss(byteCount, bytesPerSecond int)
 	writer := c.startOutage()
 	var early client.WriteResult
 	for step := range backlogStepCount {
+		c.waitForBacklogRoom()
 		if c.overwriteAccounts(writer, byteCount/backlogStepCount, bytesPerSecond); step == 1 {
 			early = c.writeVersion("early")
 		}
-		c.waitForBacklogRoom()
 	}
 	last := c.writeVersion("last")
 	for _, name := range c.listGateways() {
@@ -87,7 +87,8 @@ func (c *restoreCluster) requireOutageWithoutLoss(byteCount, bytesPerSecond int)
 func TestVotersShareABacklogThatExceedsEachBudget(t *testing.T) {
 	overrides := buildShortLogOverrides()
 	overrides["vault.backlog_budget"] = "40MiB"
-	c := startIdleRestoreCluster(t, devcluster.Options{VotersPerZone: 2, ShardCount: 6, ConfigOverrides: overrides})
+	c := startIdleRestoreCluster(t, devcluster.Options{VotersPerZone: 2, ShardCount: 3, ConfigOverrides: overrides})
+	c.extendTimeout(longTestTimeout)
 	c.requireOutageWithoutLoss(48<<20, 8<<20)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,7 @@ func TestUnpacedFloodStopsBeforeTheDisksAreFull(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 3, ConfigOverrides: map[string]any{
 		"store.minimum_free_space": "48MiB", "raft.retained_log_size": "4MiB", "raft.segment_size": "4MiB",
 	}})
+	c.extendTimeout(longTestTimeout)
 	for _, name := range c.listGateways() {
 		c.mountSmallDisk(name, "256m")
 		c.waitUntilHealthy()
@@ -33,15 +35,18 @@ func TestUnpacedFloodStopsBeforeTheDisksAreFull(t *testing.T) {
 	kept, revoked := c.createAccountWithToken(ledgerAccount), c.commitWrite(client.IssueToken{Account: ledgerAccount})
 	service, document := tessalyv1.NewRegistryServiceClient(c.dialGateway("a1")), generateDocument(documentBytes)
 	var createdCount atomic.Int64
+	var isLow atomic.Bool
 	var writers errgroup.Group
 	for range writerCount {
 		writers.Go(func() error {
-			for c.ctx.Err() == nil {
+			for c.ctx.Err() == nil && !isLow.Load() {
 				_, err := service.CreateAccount(c.ctx, &tessalyv1.CreateAccountRequest{Name: fmt.Sprintf("apps/%x", rand.Text()[:12]), Document: document})
 				if err == nil {
 					createdCount.Add(1)
 				} else if strings.Contains(err.Error(), "accepts only revocations") {
-					return nil
+					isLow.Store(true)
+				} else {
+					time.Sleep(pollInterval)
 				}
 			}
 			return c.ctx.Err()

@@ -60,7 +60,7 @@ func buildLayout(shardCount, storesPerZone, votersPerZone int) *nodepb.Topology 
 }
 
 func TestBacklogsAreSpreadEvenlyOverTwoZones(t *testing.T) {
-	for _, test := range []struct{ shardCount, storesPerZone, votersPerZone, expectedMax int }{{12, 1, 1, 8}, {12, 2, 2, 4}, {24, 3, 2, 6}, {96, 6, 2, 12}} {
+	for _, test := range []struct{ shardCount, storesPerZone, votersPerZone, expectedMax int }{{3, 2, 2, 1}, {12, 1, 1, 8}, {12, 2, 2, 4}, {24, 3, 2, 6}, {96, 6, 2, 12}} {
 		layout, shardCounts := buildLayout(test.shardCount, test.storesPerZone, test.votersPerZone), map[uint64]int{}
 		for _, voters := range rankVoters(layout).storeIDs {
 			require.NotEqual(t, layout.GetNodes()[voters[0]-1].GetZone(), layout.GetNodes()[voters[1]-1].GetZone())

@@ -18,7 +18,8 @@ type voterRanking struct {
 }
 
 // rankVoters returns an order in which the zones take turns, and in which all stores are about equally often among the first
-// backlogZoneCount voters, and among each further such group.
+// backlogZoneCount voters, and among each further such group. Stores that computed different orders from one topology could
+// delete the last copies of an entry, so a change of it needs a new format level.
 func rankVoters(topology *nodepb.Topology) voterRanking {
 	zones := map[uint64]string{}
 	for _, node := range topology.GetNodes() {
@@ -26,17 +27,20 @@ func rankVoters(topology *nodepb.Topology) voterRanking {
 	}
 	ranking := voterRanking{topology: topology}
 	var shardCounts []map[uint64]int
+	var zoneShardCounts []map[string]int
 	for _, placed := range topology.GetShards() {
 		voters, zoneCounts := slices.Clone(placed.GetStoreIds()), map[string]int{}
 		for rank := range voters {
 			if rank/backlogZoneCount == len(shardCounts) {
-				shardCounts = append(shardCounts, map[uint64]int{})
+				shardCounts, zoneShardCounts = append(shardCounts, map[uint64]int{}), append(zoneShardCounts, map[string]int{})
 			}
-			counts := shardCounts[rank/backlogZoneCount]
+			counts, zoneTotals := shardCounts[rank/backlogZoneCount], zoneShardCounts[rank/backlogZoneCount]
 			slices.SortFunc(voters[rank:], func(left, right uint64) int {
-				return cmp.Or(zoneCounts[zones[left]]-zoneCounts[zones[right]], counts[left]-counts[right], cmp.Compare(left, right))
+				return cmp.Or(zoneCounts[zones[left]]-zoneCounts[zones[right]], counts[left]-counts[right],
+					zoneTotals[zones[left]]-zoneTotals[zones[right]], cmp.Compare(left, right))
 			})
 			zoneCounts[zones[voters[rank]]]++
+			zoneTotals[zones[voters[rank]]]++
 			counts[voters[rank]]++
 		}
 		ranking.storeIDs = append(ranking.storeIDs, voters)
