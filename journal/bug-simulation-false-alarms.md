@@ -37,3 +37,10 @@ The cap is now 1,000 seeds, which costs nothing unless a mutant survives. At a t
 
 A rebuilt shard may refuse caller-chosen request IDs for 16 minutes, as documented, and the load chose all of its IDs. So the `recovery` checker failed. Resending under a new ID could apply a write twice. From the first `rebuild` on, the load instead
 starts each ID with its time, as the Go client does, and leaves a refused earlier write undecided. `TestShardThatHasLostRequestIDsAcceptsDatedOnes` covers the IDs.
+
+## `TestSeededFaults` with the race detector
+
+These runs are slow, but I found no failure by chance. With two clusters on four cores, the only failed run was a refused `add-node`, which was a real regression. The run of `trust-disk` alone took 4 minutes on four cores, and each of its waits may take 15.
+It had its fault after about 2 minutes. I guessed that the readers saturate the cores, and gave the readers and writers an eighth of their rate. The fault still came after 2 minutes and the cores stayed saturated, so I dropped that change.
+
+One limit ignored `--recovery-timeout`: the 30 s for the first answers. A local cluster now gets both.

@@ -63,7 +63,11 @@ func Record(ctx context.Context, options Options) (recorded *history.History, er
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, load.Close()) }()
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	timeout := connectTimeout
+	if options.Cluster != nil {
+		timeout += options.WaitTimeout // Its addresses are right, so it can only be slow.
+	}
+	connectCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := load.WaitUntilServing(connectCtx, nil); err != nil {
 		return nil, fmt.Errorf("the cluster does not serve: %w", err)
