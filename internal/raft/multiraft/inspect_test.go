@@ -93,3 +93,19 @@ func TestInspectGroupsIncludesAReplicaWhoseStateIsBeingReplaced(t *testing.T) {
 	}))
 	require.Equal(t, replica.Inspect().AppliedIndex, actual)
 }
+
+func TestTaskOfARetiredReplicaReadsItsTail(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	replica := c.stores[1].getReplica()
+	// The test stands for the receipt of a snapshot.
+	replica.mutex.Lock()
+	replica.tasks.Add(1)
+	replica.mutex.Unlock()
+	defer replica.tasks.Done()
+	require.True(t, replica.Retire(1<<40))
+	_, commitIndex, err := replica.ReadCurrentTail(replica.FirstIndex())
+	require.NoError(t, err)
+	require.NotZero(t, commitIndex)
+}
