@@ -91,3 +91,4 @@ With a ten-minute outage scaled by 1/64 (276 MiB disks, 150 MiB written), the ni
 
 These runs preceded the tie-break by zone, and the change by which the vault archives the stores' entries before an image. In the run of 320 MiB, 5 of the 72 shards of the three copies took an image when the vault returned, and then filled the gap from the stores. Their first poll had
 probably reached only voters that did not keep the shard.
+A run of 240 MiB with both changes lost nothing either, but took 10 such images. That is still open: the vault could wait some seconds for the remaining stores before it decides that a gap needs an image.
