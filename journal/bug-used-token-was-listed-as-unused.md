@@ -18,6 +18,7 @@ never drained. A use had the time of its report.
 | A gateway is silent, or never returns | Every report says through when it is complete. While one is 5 s old, the replica vouches for nothing. |
 | A store crashes or loses power | The start time is in a state file that exists only between an orderly stop and the next start. |
 | A recovery | The epoch is its time. |
+| Fewer replicas, so that two majorities need not overlap | It remembers the highest count. A model-run test of the first fix found this case. |
 
 A new table starts at the present, in nanoseconds. A closed table refuses reports. A backlog goes out in parts of 256 KiB, each of which waits only for a
 majority. A use has the arrival time of its check. Files of version 1 keep their start time.
@@ -28,5 +29,8 @@ majority. A use has the arrival time of its check. Files of version 1 keep their
 **Not built.** A buffer in a mapped file would survive a crash of the process, though not of the machine. Syncing each report would let a store vouch across its
 own crash, at one sync for each gateway, shard and 2 s. Both only reduce `unknown`.
 
-**Tests.** `TestLostUseIsUnknown` has eight cases. `TestLastUseTellsUnusedFromUnknown` used to expect `unused` after every node was killed. It now expects that after
+**Open.** A store that is down while a gateway stops misses the end of its session. If the gateway returns with an empty directory, or never, that store starts again.
+Restarting two zones with such gateways therefore gives `unknown`. The other replicas would have to remember closed sessions, and a read to merge them.
+
+**Tests.** `TestLostUseIsUnknown` has nine cases. `TestLastUseTellsUnusedFromUnknown` used to expect `unused` after every node was killed. It now expects that after
 an orderly stop, and `unknown` after one kill.

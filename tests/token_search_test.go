@@ -111,6 +111,10 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	c.startNodes("a1")
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	waitForUses("used", "used", "unknown")
+	require.NoError(t, c.KillNodes("a1", "b1", "c1"))
+	c.startNodes("a1", "b1", "c1")
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	waitForUses("used", "used", "unknown")
 	c.createAccountWithToken("later")
 	c.waitUntil(func() error {
 		later := c.commitWrite(client.IssueToken{Account: "later"})

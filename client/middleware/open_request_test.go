@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // opaqueResponse has no Unwrap, like the status recorder of many access logs.
@@ -115,6 +118,23 @@ func TestRevocationEndsOneLargeWriteBehindHiddenDeadlines(t *testing.T) {
 				_, err = io.CopyN(io.Discard, body, 16<<10)
 			}
 		})
+	})
+}
+
+func TestRevocationEndsABlockedWriteBehindHiddenDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authorizer, checker := newAuthorizer()
+		var hasReturned atomic.Bool
+		_, stop := sendRequest(t, false, hideDeadlines(authorizer.Handler(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, _ = response.Write(make([]byte, 16<<20))
+			hasReturned.Store(true)
+		}))), nil)
+		defer stop()
+		time.Sleep(time.Second)
+		require.False(t, hasReturned.Load())
+		checker.isRevoked.Store(true)
+		time.Sleep(time.Second)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, hasReturned.Load()) })
 	})
 }
 

@@ -20,6 +20,8 @@ type coverage struct {
 	startTime int64
 	// reporters has the open sessions, by gateway name.
 	reporters map[string]*nodepb.UseReporter
+	// maxReplicaCount is the most replicas that the shard has had since startTime.
+	maxReplicaCount int
 }
 
 func (c *coverage) recordLoss(lossTime int64) { c.startTime = max(c.startTime, lossTime) }
@@ -36,6 +38,15 @@ func (c *coverage) recordReport(gateway string, reporter *nodepb.UseReporter, no
 		delete(c.reporters, gateway)
 	} else {
 		c.reporters[gateway] = reporter
+	}
+}
+
+// recordReplicaCount starts again once a majority of the remaining replicas can miss what an earlier majority took.
+func (c *coverage) recordReplicaCount(count int, now int64) {
+	c.maxReplicaCount = max(c.maxReplicaCount, count)
+	if missingCount := c.maxReplicaCount - countMajority(c.maxReplicaCount); missingCount >= countMajority(count) {
+		c.recordLoss(now)
+		c.maxReplicaCount = count
 	}
 }
 

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -19,6 +21,12 @@ func (f *fixture) recordOtherUses(count int) {
 	for range count {
 		f.recordUse(f.generateID(time.Hour))
 	}
+}
+
+func (f *fixture) placeReplicas(storeIDs ...uint64) {
+	next := proto.CloneOf(f.topology.Get())
+	next.Version, next.Shards[0].StoreIds = next.Version+1, storeIDs
+	require.NoError(f, f.topology.Update(next))
 }
 
 func (f *fixture) advanceTime(duration time.Duration) { f.now = f.now.Add(duration) }
@@ -86,6 +94,19 @@ func TestLostUseIsUnknown(t *testing.T) {
 			next.Version, next.Shards[0].Epoch = 2, uint64(f.now.UnixMicro())
 			require.NoError(f, f.topology.Update(next))
 		},
+		"fewer replicas": func(f *fixture, id token.ID) {
+			f.placeReplicas(1, 2, 3, 4, 5, 6)
+			f.now = f.now.Add(-time.Second)
+			f.startStores(4, 5, 6)
+			f.advanceTime(time.Second)
+			f.reportUses()
+			f.stopStores(2, 3)
+			f.useToken(id)
+			f.advanceTime(time.Second)
+			f.placeReplicas(1, 2, 3)
+			f.startStores(2, 3)
+			f.stopStores(1)
+		},
 		"new disks just after the use": func(f *fixture, id token.ID) {
 			f.useToken(id)
 			f.advanceTime(time.Millisecond)
@@ -124,6 +145,21 @@ func TestOrderlyStopsKeepTheTrackingAndEveryUse(t *testing.T) {
 		f.startGateway("gateway")
 		require.Equal(t, Use{LastTime: useTime, TrackedSince: startTime}, f.readUse(id), "stopped_ids=%v", stoppedIDs)
 	}
+}
+
+// A store that is down when a gateway stops takes that gateway's next session for the sign of a crash.
+func TestRestartsOfGatewaysWithEmptyDisksKeepTheTracking(t *testing.T) {
+	f := newFixture(t)
+	expected := f.now
+	for _, storeID := range []uint64{1, 2} {
+		f.advanceTime(time.Second)
+		f.stopStores(storeID)
+		f.tracker.closeSession(t.Context())
+		f.startStores(storeID)
+		f.gatewayDisk = vfs.NewMem()
+		f.startGateway("gateway")
+	}
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, f.readUse(f.generateID(time.Hour)).TrackedSince) })
 }
 
 func TestReportDuringAStopKeepsTheFile(t *testing.T) {

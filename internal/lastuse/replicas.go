@@ -36,7 +36,7 @@ func (t *Tracker) ReadUses(ctx context.Context, ids []token.ID) []Use {
 	// A further answer can only add a use, or date the tracking back.
 	isNeverEnough := func(map[uint32][]*nodepb.ShardUses) bool { return false }
 	for shard, answers := range t.callReplicas(ctx, current, &nodepb.UsesRequest{Records: records}, nodepb.LastUseServiceClient.ReadUses, isNeverEnough) {
-		trackedSince := findTrackingStart(answers, countMajority(current, shard))
+		trackedSince := findTrackingStart(answers, countMajority(countReplicas(current, shard)))
 		for position, index := range indexes[shard] {
 			var lastTime uint32
 			for _, answer := range answers {
@@ -71,8 +71,10 @@ func convertSeconds(unixSeconds uint32) time.Time {
 	return time.Unix(int64(unixSeconds), 0)
 }
 
-func countMajority(current *nodepb.Topology, shard uint32) int {
-	return len(current.GetShards()[shard].GetStoreIds())/2 + 1
+func countMajority(replicaCount int) int { return replicaCount/2 + 1 }
+
+func countReplicas(current *nodepb.Topology, shard uint32) int {
+	return len(current.GetShards()[shard].GetStoreIds())
 }
 
 type usesMethod func(nodepb.LastUseServiceClient, context.Context, *nodepb.UsesRequest, ...grpc.CallOption) (*nodepb.UsesResponse, error)

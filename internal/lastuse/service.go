@@ -144,6 +144,7 @@ func (s *Service) visitTables(request *nodepb.UsesRequest, visit func(opened *ta
 			useTimes := visit(opened, shard, now)
 			// An epoch is the time of its recovery, which may have continued from older disks.
 			opened.coverage.recordLoss(time.UnixMicro(int64(s.options.Topology.GetShardEpoch(shard))).UnixNano())
+			opened.coverage.recordReplicaCount(countReplicas(s.options.Topology.Get(), shard), now)
 			startTime := opened.coverage.getStartTime(now)
 			response.Shards[shard] = &nodepb.ShardUses{StartTime: startTime, StartSecond: uint32(time.Unix(0, startTime).Unix() + 1), UseTimes: useTimes}
 		}

@@ -52,7 +52,7 @@ func openTable(fileSystem vfs.FS, path string, now int64) *table {
 	case err == nil && bytes.HasPrefix(header, []byte(version1FileMagic)):
 		t.coverage.startTime = time.Unix(int64(binary.BigEndian.Uint32(header[len(version1FileMagic):])), 0).UnixNano()
 	case err == nil && stateErr == nil && size == state.FileSize:
-		t.coverage.startTime = state.StartTime
+		t.coverage.startTime, t.coverage.maxReplicaCount = state.StartTime, int(state.MaxReplicaCount)
 		maps.Copy(t.coverage.reporters, state.Reporters)
 	default:
 		t.coverage.startTime = now
@@ -168,8 +168,9 @@ func (t *table) close() error {
 	if err := errors.Join(err, t.file.Sync()); err != nil {
 		return err
 	}
-	return saveState(t.fileSystem, t.path+stateFileSuffix,
-		&nodepb.UseTableState{StartTime: t.coverage.startTime, Reporters: t.coverage.reporters, FileSize: info.Size()})
+	return saveState(t.fileSystem, t.path+stateFileSuffix, &nodepb.UseTableState{
+		StartTime: t.coverage.startTime, Reporters: t.coverage.reporters, FileSize: info.Size(), MaxReplicaCount: uint32(t.coverage.maxReplicaCount),
+	})
 }
 
 func (t *table) closeFileLocked() {

@@ -148,10 +148,10 @@ func (t *Tracker) reportUses(ctx context.Context, isClosing bool) {
 		}
 		answers := t.callReplicas(ctx, current, request, nodepb.LastUseServiceClient.ReportUses, func(answers map[uint32][]*nodepb.ShardUses) bool {
 			// A replica that misses the end of a session later takes it for a crash.
-			return !isClosing && !slices.ContainsFunc(remaining, func(shard uint32) bool { return len(answers[shard]) < countMajority(current, shard) })
+			return !isClosing && !slices.ContainsFunc(remaining, func(shard uint32) bool { return len(answers[shard]) < countMajority(countReplicas(current, shard)) })
 		})
 		remaining = slices.DeleteFunc(remaining, func(shard uint32) bool {
-			if len(answers[shard]) < countMajority(current, shard) {
+			if len(answers[shard]) < countMajority(countReplicas(current, shard)) {
 				return true
 			}
 			t.completeTimes[shard] = request.Reporters[shard].CompleteTime

@@ -227,9 +227,11 @@ type UseTableState struct {
 	// By gateway name. None is closed.
 	Reporters map[string]*UseReporter `protobuf:"bytes,2,rep,name=reporters,proto3" json:"reporters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The size of the file of records.
-	FileSize      int64 `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileSize int64 `protobuf:"varint,3,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	// The most replicas that the shard has had since start_time.
+	MaxReplicaCount uint32 `protobuf:"varint,4,opt,name=max_replica_count,json=maxReplicaCount,proto3" json:"max_replica_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UseTableState) Reset() {
@@ -279,6 +281,13 @@ func (x *UseTableState) GetReporters() map[string]*UseReporter {
 func (x *UseTableState) GetFileSize() int64 {
 	if x != nil {
 		return x.FileSize
+	}
+	return 0
+}
+
+func (x *UseTableState) GetMaxReplicaCount() uint32 {
+	if x != nil {
+		return x.MaxReplicaCount
 	}
 	return 0
 }
@@ -423,12 +432,13 @@ const file_internal_nodepb_lastuse_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eLossTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\rUseTableState\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12K\n" +
 	"\treporters\x18\x02 \x03(\v2-.tessaly.node.v1.UseTableState.ReportersEntryR\treporters\x12\x1b\n" +
-	"\tfile_size\x18\x03 \x01(\x03R\bfileSize\x1aZ\n" +
+	"\tfile_size\x18\x03 \x01(\x03R\bfileSize\x12*\n" +
+	"\x11max_replica_count\x18\x04 \x01(\rR\x0fmaxReplicaCount\x1aZ\n" +
 	"\x0eReportersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.UseReporterR\x05value:\x028\x01\"\xa8\x01\n" +

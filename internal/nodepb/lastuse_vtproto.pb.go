@@ -257,6 +257,11 @@ func (m *UseTableState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplicaCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FileSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSize))
 		i--
@@ -520,6 +525,9 @@ func (m *UseTableState) SizeVT() (n int) {
 	}
 	if m.FileSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSize))
+	}
+	if m.MaxReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1468,6 +1476,25 @@ func (m *UseTableState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FileSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplicaCount", wireType)
+			}
+			m.MaxReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2728,6 +2755,25 @@ func (m *UseTableState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FileSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplicaCount", wireType)
+			}
+			m.MaxReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
