@@ -21,7 +21,7 @@ type forwardingState struct{ sourceTerm, targetEpoch, completedMergeCount uint64
 // forwardSharedRevocations sends the shared revocations of the shards that this store leads to each shard whose loss is accepted,
 // until ctx ends. The acceptance misses those of a shard that is down, or that gets its own lost revocations later.
 func (m *Manager) forwardSharedRevocations(ctx context.Context) {
-	// forwarded is keyed by source and target shard. A restart or a new leader repeats the rows, which changes nothing.
+	// forwarded is keyed by source and target shard. A restart or another leader repeats the rows, which changes nothing.
 	forwarded := map[[2]uint32]forwardingState{}
 	for loggedError := ""; wakeup.Sleep(ctx, mergeRetryDelay); {
 		var err error

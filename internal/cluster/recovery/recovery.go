@@ -77,6 +77,8 @@ type Manager struct {
 	// seededEpochs holds, by shard, the last epoch that this process has seeded.
 	seededEpochs [token.MaxShardCount]atomic.Pointer[nodepb.SeededEpoch]
 	sharedMerges backgroundMerges
+	// sentBatches has the fingerprint of each batch of shared revocations that a shard has committed.
+	sentBatches sync.Map
 	// savedReplicaCount counts the replicas that this process has saved as abandoned.
 	savedReplicaCount atomic.Uint64
 	lastMerge         atomic.Pointer[mergeResult]

@@ -147,7 +147,9 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 	var err error
 	switch {
 	case joinsEpoch:
-		err = host.CreateReplica(group)
+		if err = host.CreateReplica(group); err == nil && m.isPendingSeed(placed) {
+			err = campaignInFirstTerm(host.Replica(group), placed.Epoch)
+		}
 	case !m.isPendingSeed(placed) || placed.Recovery.AwaitsVault || !answers.canSeed(group, placed):
 	case group == placement.MetadataGroup:
 		_, err = m.seedGroup(group, placed, answers, nil)
@@ -155,6 +157,14 @@ func (m *Manager) reformGroup(ctx context.Context, group uint32, placed *nodepb.
 		_, err = m.seedGroup(group, placed, stores.answers, nil)
 	}
 	return err
+}
+
+// campaignInFirstTerm lets the seed win the epoch's first election. The leader sends the snapshots, and the plan has spread only the seeds.
+func campaignInFirstTerm(replica *multiraft.Replica, epoch uint64) error {
+	if replica == nil || replica.Inspect().Term != epoch {
+		return nil
+	}
+	return replica.Campaign()
 }
 
 // deriveEpoch tries to turn the shard's retired replica into the seed's first state, which saves a snapshot.

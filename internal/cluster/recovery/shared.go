@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -168,11 +170,16 @@ func (m *Manager) readSharedRevocations(ctx context.Context, name string, afterT
 }
 
 // sendSharedRevocations sends the rows with commit times in (after, through] to the shard, whose current epoch is epoch.
+// It skips the batches that this process has sent, so an interrupted call resumes.
 func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch uint64, after, through int64, revocations []sharedRevocation) error {
 	revocations = slices.DeleteFunc(slices.Clone(revocations), func(revocation sharedRevocation) bool {
 		return revocation.commitTime <= after || revocation.commitTime > through
 	})
 	for batch := range slices.Chunk(revocations, sharedBatchSize) {
+		fingerprint := computeBatchFingerprint(shard, epoch, batch)
+		if _, isSent := m.sentBatches.Load(fingerprint); isSent {
+			continue
+		}
 		request := &nodepb.MergeRevocationsRequest{Shard: shard, Epoch: epoch}
 		for _, revocation := range batch {
 			request.Revocations, request.LatestCommitTimes = append(request.Revocations, revocation.row), append(request.LatestCommitTimes, revocation.commitTime)
@@ -183,6 +190,24 @@ func (m *Manager) sendSharedRevocations(ctx context.Context, shard uint32, epoch
 		if _, err := m.mergeOnLeader(ctx, request); err != nil {
 			return err
 		}
+		m.sentBatches.Store(fingerprint, nil)
 	}
 	return nil
+}
+
+// computeBatchFingerprint is equal for batches with the same effect. It leaves out the commit time of a wildcard ID, which differs
+// between the shards that hold it, and does not bound what it revokes.
+func computeBatchFingerprint(shard uint32, epoch uint64, batch []sharedRevocation) [sha256.Size]byte {
+	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), epoch)
+	for _, revocation := range batch {
+		key, value := revocation.row.GetKey(), revocation.row.GetValue()
+		var row logentry.RevocationRow
+		if len(key) > 0 && logentry.KindOf(key) == logentry.KindTokenRevocation && row.UnmarshalVT(value) == nil {
+			value = fmt.Appendf(nil, "%q", row.GetRevokerPrefixes())
+		}
+		for _, field := range [][]byte{key, value} {
+			encoded = append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+		}
+	}
+	return sha256.Sum256(encoded)
 }
