@@ -12,6 +12,7 @@ Each store reports the voters that it has not heard from for a second, or that a
 Leaving out the replicas that know no leader was proposed. It fails when the leader is in the third zone, since both ends of the cut then follow it. Requiring only one voter that reaches a majority is not enough either, because its log may be too old to win.
 
 A replica in its cold-start wait does not count either, and the power cycle is left out while a store hears from no majority of the vault's copies.
+My first version counted a copy if any of its nodes called, and a model-run test showed that a divided copy needs a count for each shard (`TestMajorityOfDividedCopiesIsCountedForEachShard`).
 
 **The same mistake in `/readyz`.** A restarted store was ready while it still needed a snapshot, so a rolling restart stopped the next voter, and with it the shard. A follower cannot see its own lag, so a leader's probe response now lists the members
 that have not caught up, and the first readiness waits for that. It costs up to one probe interval at a start. `TestStoreIsNotReadyWhileItNeedsASnapshot` shows it.

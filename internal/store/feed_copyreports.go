@@ -36,6 +36,8 @@ type copyReport struct {
 	name        string
 	contactTime time.Duration
 	heads       map[uint32]*logentry.Position
+	// headTimes is keyed like heads, and has the contactTime of each. A copy's nodes report different shards.
+	headTimes map[uint32]time.Duration
 	// isInOtherEpoch is keyed like heads.
 	isInOtherEpoch map[uint32]bool
 	// awaitedReportCounts is keyed like heads, and set by expireHeads.
@@ -53,13 +55,16 @@ func (c *copyReports) recordContact(name string, now time.Duration, request *nod
 		if index = len(c.reports); index >= maxArchiveCopies {
 			return
 		}
-		c.reports = append(c.reports, &copyReport{name: name, heads: map[uint32]*logentry.Position{}, isInOtherEpoch: map[uint32]bool{}})
+		c.reports = append(c.reports, &copyReport{
+			name: name, heads: map[uint32]*logentry.Position{}, headTimes: map[uint32]time.Duration{}, isInOtherEpoch: map[uint32]bool{},
+		})
 	}
 	report := c.reports[index]
 	report.contactTime, report.copyCount = now, cmp.Or(int(request.GetCopyCount()), report.copyCount)
 	for shard, head := range request.GetHeads() {
 		// The decoded hash aliases the request.
 		report.heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
+		report.headTimes[shard] = now
 		report.isInOtherEpoch[shard] = slices.Contains(request.GetOtherEpochShards(), shard)
 		if report.awaitedReportCounts[shard] > 0 {
 			report.awaitedReportCounts[shard]--
@@ -94,6 +99,20 @@ func (c *copyReports) listHeads(shard uint32) (heads []*logentry.Position, copyC
 		}
 	}
 	return heads, copyCount
+}
+
+// hasRecentMajority reports whether a majority of the copies has reported the shard within copyContactTimeout.
+func (c *copyReports) hasRecentMajority(shard uint32, now time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	recentCount, copyCount := 0, 1
+	for _, report := range c.reports {
+		copyCount = max(copyCount, report.copyCount)
+		if headTime, isReported := report.headTimes[shard]; isReported && now-headTime < copyContactTimeout {
+			recentCount++
+		}
+	}
+	return recentCount > copyCount/2
 }
 
 // HasAwaitedVault is true for good once a vault node has compared its history with this store's, isUnneeded has held, or

@@ -74,14 +74,10 @@ func (s *Store) DescribeComparedShards(includesPositions bool) *nodepb.ComparedS
 	return compared
 }
 
-// LacksVaultMajority reports whether too few copies reach the store to end the wait that would follow a power loss of all voters.
+// LacksVaultMajority reports whether too few copies report one of the shards to end the wait that would follow a power loss of all voters.
 func (s *Store) LacksVaultMajority() bool {
-	names, isComplete := s.ListReachableCopies()
-	s.copyReports.mutex.Lock()
-	defer s.copyReports.mutex.Unlock()
-	copyCount := 1
-	for _, report := range s.copyReports.reports {
-		copyCount = max(copyCount, report.copyCount)
-	}
-	return s.options.ArchiveCopyCount > 0 && isComplete && len(names) <= copyCount/2
+	_, isComplete := s.ListReachableCopies()
+	now := s.options.Clock.Monotonic()
+	return s.options.ArchiveCopyCount > 0 && isComplete &&
+		slices.ContainsFunc(s.listReplicas(), func(r *replica) bool { return !s.copyReports.hasRecentMajority(r.shard, now) })
 }
