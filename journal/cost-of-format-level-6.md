@@ -1,0 +1,25 @@
+# The cost of the fixes since 61c3ceb4
+
+**Question.** The fixes add work to the main job: a use's time in each check, the tracking of backlogs and of voters' progress, space reservations, and a test for gaps
+in time. Do they slow it?
+
+**Method.** 61c3ceb4 and b5984672 ran alternately, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. Semicolons separate the runs.
+
+```sh
+tessaly bench check --dataset varied --tokens 600000 --duration 12s
+tessaly bench check --dataset varied --tokens 300000 --warm-up 3s --duration 9s --fault-at 1s --failover --fault kill-zone
+```
+
+| Measure | 61c3ceb4 | b5984672 |
+|---|---|---|
+| Check p99, ms | 7.5; 7.0; 6.4 | 6.7; 6.4; 6.4 |
+| Revocation p99, ms | 9.8; 9.6; 8.7 | 9.0; 8.2; 9.1 |
+| CPU per check, µs | 15.2; 15.1; 13.5 | 13.5; 13.4; 13.1 |
+| CPU per write, µs | 1,064; 1,127; 1,107 | 1,168; 1,132; 1,134 |
+| Zone killed: check p99, ms | 6.6; 6.9; 6.7 | 7.1; 6.7; 6.1 |
+| Zone killed: longest write, ms | 99; 121; 112 | 126; 115; 113 |
+
+No answer was wrong, and no request failed.
+
+**Result.** The latencies are within the noise. CPU per write is 2% higher in the median, and CPU per check lower. The benchmark charges to the writes whatever the checks
+do not explain, and the total CPU time of the runs did not rise, so those two may only have traded places. The runs are short and small, and do not separate the fixes.
