@@ -23,8 +23,8 @@ type ownHistory struct {
 }
 
 func (r *replica) readOwnHistory() (*ownHistory, error) {
-	// A recovery may retire the replica while it receives a snapshot, and ReadTail would then wait for its own caller.
-	log, err := r.readLogWith(r.raft.ReadCurrentTail)
+	// A recovery may retire the replica while it receives a snapshot, and readSurvivingLog would then wait for its own caller.
+	log, err := r.readCurrentLog()
 	if err != nil {
 		return nil, err
 	}

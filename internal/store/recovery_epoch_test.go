@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,51 @@ func TestEpochStartsFromTheWholeSurvivingLog(t *testing.T) {
 	require.NoError(t, outdated.store.Host().RemoveReplica(GetGroup(0)))
 	require.NoError(t, outdated.store.Host().CreateReplica(GetGroup(0)))
 	require.NoError(t, stageSnapshot(t, survivor, outdated))
+}
+
+// The log that precedes a snapshot must not be applied again on top of it.
+func TestEpochStartsFromASnapshotThatIsInstalledDuringTheRetirement(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	cluster := startCluster(t, truncateEagerly)
+	leader := cluster.waitForLeader(0)
+	survivor := cluster.listOtherNodes(leader)[0]
+	survivor.read(buildGetAccount("before/0", leader.createAccounts("before", 1)))
+	lagging := survivor.store.getReplica(0)
+	survivor.store.SetApplyDelay(time.Hour)
+	sequence := leader.write(buildCreateAccount("account", []byte("old"))).GetRevision()
+	waitUntil(t, "the survivor has the first version", func() bool { return lagging.committed.Load().GetPosition().GetSequence() >= sequence })
+	survivor.setIsolated(true)
+	leader.write(buildUpdateDocument("account", 0, []byte("new")))
+	sequence = leader.createAccounts("after", 10)
+	for _, node := range cluster.listOtherNodes(survivor) {
+		cluster.writeUntilTruncated(node, sequence)
+	}
+	survivor.setIsolated(false)
+	waitUntil(t, "the snapshot's installation waits for the applier", func() bool {
+		lagging.applier.mutex.Lock()
+		defer lagging.applier.mutex.Unlock()
+		return slices.ContainsFunc(lagging.applier.tasks, func(task applyTask) bool { return task.run != nil })
+	})
+	for _, node := range cluster.listOtherNodes(survivor) {
+		node.stop()
+	}
+
+	require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
+		Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+	}))
+	result := make(chan error, 1)
+	go func() {
+		_, err := survivor.store.StartEpoch(EpochStart{Epoch: epoch, Voters: []uint64{survivor.id}, StoreName: survivor.name})
+		result <- err
+	}()
+	waitUntil(t, "the replica is retired", lagging.raft.IsRetired)
+	survivor.store.SetApplyDelay(0)
+	require.NoError(t, <-result)
+	cluster.waitForLeader(0)
+	accounts := survivor.read(buildGetAccount("account", sequence)).GetAccounts()
+	require.Len(t, accounts, 1)
+	require.Contains(t, string(accounts[0].GetDocument()), "new")
 }
 
 // stageSnapshot passes a snapshot of shard 0 from source to target, and discards it.

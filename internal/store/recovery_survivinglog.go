@@ -22,15 +22,19 @@ type survivingLog struct {
 	committed, last *logentry.Position
 }
 
-func (r *replica) readSurvivingLog() (*survivingLog, error) { return r.readLogWith(r.raft.ReadTail) }
+// readSurvivingLog waits before it reads the applied state, which a snapshot that is being installed still replaces.
+func (r *replica) readSurvivingLog() (*survivingLog, error) {
+	r.raft.WaitIfRetired()
+	return r.readCurrentLog()
+}
 
-func (r *replica) readLogWith(readTail func(first uint64) ([]multiraft.Entry, uint64, error)) (*survivingLog, error) {
+func (r *replica) readCurrentLog() (*survivingLog, error) {
 	applied := r.applier.applied.get()
 	first := applied.GetIndex() + 1
 	if applied.GetIndex() == 0 {
 		first = r.raft.FirstIndex()
 	}
-	raftEntries, commitIndex, err := readTail(first)
+	raftEntries, commitIndex, err := r.raft.ReadTail(first)
 	if err != nil {
 		return nil, err
 	}

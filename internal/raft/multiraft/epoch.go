@@ -118,17 +118,16 @@ func (r *Replica) IsRetired() bool {
 	return r.isRetired
 }
 
-// ReadTail returns the entries from index first on, committed or not, and the highest index that is known to be
-// committed. Unless the replica is retired, the log can change meanwhile.
-func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
+// WaitIfRetired returns once a retired replica's calls to its state machine have ended, so those must not call it.
+func (r *Replica) WaitIfRetired() {
 	if r.IsRetired() {
 		r.tasks.Wait()
 	}
-	return r.ReadCurrentTail(first)
 }
 
-// ReadCurrentTail is ReadTail that does not wait for a retired replica's state machine calls, so that those can use it.
-func (r *Replica) ReadCurrentTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
+// ReadTail returns the entries from index first on, committed or not, and the highest index that is known to be
+// committed. The log can change meanwhile, unless the replica was retired before WaitIfRetired.
+func (r *Replica) ReadTail(first uint64) (entries []Entry, commitIndex uint64, err error) {
 	if err := r.host.log.WaitDurable(); err != nil {
 		return nil, 0, err
 	}

@@ -105,7 +105,7 @@ func TestTaskOfARetiredReplicaReadsItsTail(t *testing.T) {
 	replica.mutex.Unlock()
 	defer replica.tasks.Done()
 	require.True(t, replica.Retire(1<<40))
-	_, commitIndex, err := replica.ReadCurrentTail(replica.FirstIndex())
+	_, commitIndex, err := replica.ReadTail(replica.FirstIndex())
 	require.NoError(t, err)
 	require.NotZero(t, commitIndex)
 }
