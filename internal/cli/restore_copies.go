@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -38,6 +39,10 @@ func rankPlan(plan *vaultv1.RestorePlan) int {
 	}
 }
 
+func isBetterPlan(candidate, best *vaultv1.RestorePlan) bool {
+	return cmp.Or(cmp.Compare(rankPlan(candidate), rankPlan(best)), candidate.GetStaleSince().AsTime().Compare(best.GetStaleSince().AsTime())) > 0
+}
+
 // findBestPlan returns the first complete plan, or else the best of all copies, with a client of its copy. A plan is costly, so it asks
 // a further copy only after a worse answer, or after --timeout without any.
 func (s *restoreSession) findBestPlan(ctx context.Context, method planMethod, request *vaultv1.PlanRestoreRequest,
@@ -61,7 +66,7 @@ func (s *restoreSession) findBestPlan(ctx context.Context, method planMethod, re
 		select {
 		case result := <-answers:
 			answerCount++
-			if err = selectError(err, result.err); result.err == nil && rankPlan(result.value) > rankPlan(plan) {
+			if err = selectError(err, result.err); result.err == nil && isBetterPlan(result.value, plan) {
 				plan, source = result.value, result.source
 			}
 		case <-time.After(s.app.timeout):

@@ -68,6 +68,16 @@ func TestBestPlanWinsOverStalledAndIncompleteCopies(t *testing.T) {
 	}
 }
 
+func TestStalePlanThatOmitsTheFewestWritesWins(t *testing.T) {
+	var copies []*mockRestoreCopy
+	for _, seconds := range []int64{10, 30, 20} {
+		copies = append(copies, &mockRestoreCopy{plan: &vaultv1.RestorePlan{StaleSince: &timestamppb.Timestamp{Seconds: seconds}}})
+	}
+	_, source, err := startRestoreCopies(t, time.Minute, copies...).findBestPlan(t.Context(), vaultv1.RestoreServiceClient.PlanRestore, new(vaultv1.PlanRestoreRequest))
+	require.NoError(t, err)
+	require.Equal(t, "1", source.copies[0].name)
+}
+
 func TestApprovalWithAPlanOutlastsTheTimeoutButNotAStalledCopy(t *testing.T) {
 	const timeout = 20 * time.Millisecond
 	session := startRestoreCopies(t, timeout, new(mockRestoreCopy), &mockRestoreCopy{plan: new(vaultv1.RestorePlan), delay: 10 * timeout})

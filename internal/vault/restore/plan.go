@@ -57,12 +57,14 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 	if err != nil {
 		return nil, err
 	}
+	// After a gap, the newest known state is older than the head. The head is read first, because both advance.
+	headSequence := shard.GetHead().GetSequence()
 	plan, position := newPlan(), &logentry.Position{Sequence: c.getLastSequence()}
 	if position.CommitTime, err = shard.GetCommitTime(position.GetSequence()); err != nil {
 		return nil, err
 	}
 	if live, err := m.options.FindLeader.ReadPosition(ctx, shard.GetNumber()); err != nil {
-		plan.StaleSince = timestamppb.New(time.Unix(0, shard.GetHead().GetCommitTime()))
+		plan.StaleSince = timestamppb.New(time.Unix(0, position.GetCommitTime()))
 	} else if live.GetCommitTime() > position.GetCommitTime() {
 		position = live
 	}
@@ -73,7 +75,8 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 	if err := c.selectState(ctx, m.options.FindLeader, compared); err != nil {
 		return nil, err
 	}
-	plan.HistoryIncomplete = c.usesLiveRows || !c.hasEntriesThrough(compared.GetSequence())
+	endsAtGap := job == nil && compared.GetSequence() < headSequence
+	plan.HistoryIncomplete = c.usesLiveRows || endsAtGap || !c.hasEntriesThrough(compared.GetSequence())
 	plan.MayLackRevocations = c.mayLackRevocations()
 	recovery, err := shard.ReadRecovery(ctx, c.getLastSequence())
 	if err != nil {
