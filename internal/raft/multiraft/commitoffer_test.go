@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -76,6 +78,80 @@ func TestLeaderOffersNothingToAGatewayStoreWithWhichItIsNoQuorum(t *testing.T) {
 	c.bootstrap(testGroup, 1, 2, 3, 4, 5)
 	leader, term := c.pinLeader()
 	offers := offerEntry(t, leader, term, leader.id%5+1)
+	require.True(t, leader.tryCommit(testGroup, term, "later"))
+	require.Empty(t, offers)
+}
+
+// syncGate blocks the fsyncs of one store.
+type syncGate struct {
+	storeID      atomic.Uint64
+	blockedCount atomic.Int32
+	open         func()
+}
+
+// startGroupWithSyncGate returns a pinned leader, which no stalled disk makes hand over, and one of its followers.
+func startGroupWithSyncGate(t *testing.T) (gate *syncGate, leader, gatewayStore *testStore, term uint64) {
+	opened := make(chan struct{})
+	gate = &syncGate{open: sync.OnceFunc(func() { close(opened) })}
+	c := startGroup(t, 3, func(options *Options) {
+		storeID := options.StoreID
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && gate.storeID.Load() == storeID {
+				gate.blockedCount.Add(1)
+				<-opened
+			}
+			return nil
+		}))
+	})
+	t.Cleanup(gate.open)
+	leader, term = c.pinLeader()
+	for _, s := range c.stores {
+		s.cannotLead.Store(s != leader)
+	}
+	return gate, leader, c.stores[leader.id%3+1], term
+}
+
+func TestLeaderOffersAnEntryOnlyAfterItsFsync(t *testing.T) {
+	gate, leader, gatewayStore, term := startGroupWithSyncGate(t)
+	gate.storeID.Store(leader.id)
+	offers := offerEntry(t, leader, term, gatewayStore.id)
+	index := leader.getReplica().Status().LastIndex
+	waitUntil(t, "the entry is durable on the gateway store, and the leader's fsync is blocked", func() bool {
+		return gatewayStore.getReplica().log.LastPosition().Index >= index && gate.blockedCount.Load() > 0
+	})
+	require.Empty(t, offers)
+	gate.open()
+	waitUntil(t, "the leader offers the entry", func() bool { return len(offers) > 0 })
+}
+
+func TestGatewayStoreAcceptsAnOfferOnlyAfterItsFsync(t *testing.T) {
+	gate, leader, gatewayStore, term := startGroupWithSyncGate(t)
+	gate.storeID.Store(gatewayStore.id)
+	offers := offerEntry(t, leader, term, gatewayStore.id)
+	waitUntil(t, "the leader offers the entry", func() bool { return len(offers) > 0 })
+	offer := <-offers
+	waitUntil(t, "the gateway store has received the entry, and its fsync is blocked", func() bool {
+		return gatewayStore.getReplica().Status().LastIndex >= offer.GetIndex() && gate.blockedCount.Load() > 0
+	})
+
+	var isCommitted atomic.Bool
+	gatewayStore.host.AcceptCommitOffer(offer, func() { isCommitted.Store(true) })
+	require.False(t, isCommitted.Load())
+	gate.open()
+	waitUntil(t, "the gateway store accepts the offer", isCommitted.Load)
+}
+
+func TestLeaderOffersNothingBehindAChangeOfTheVoters(t *testing.T) {
+	gate, leader, gatewayStore, term := startGroupWithSyncGate(t)
+	// The leader applies no entry before its own fsync, so the change stays pending.
+	gate.storeID.Store(leader.id)
+	remaining := Configuration{Voters: sortUnique([]uint64{leader.id, gatewayStore.id%3 + 1})}
+	waitUntil(t, "the leader has proposed the gateway store's removal", func() bool {
+		_, err := leader.getReplica().proposeConfiguration(remaining)
+		return err == nil
+	})
+	offers := offerEntry(t, leader, term, gatewayStore.id)
+	gate.open()
 	require.True(t, leader.tryCommit(testGroup, term, "later"))
 	require.Empty(t, offers)
 }
