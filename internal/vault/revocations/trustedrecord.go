@@ -34,6 +34,10 @@ type trustedRecord struct {
 // applyVersion adds the next version of the record's row, in which isStored says whether it holds this record. It reports
 // whether that is a write whose fields count.
 func (r *trustedRecord) applyVersion(version *history.Version, revision uint64, isStored bool, origin versionOrigin) bool {
+	isUpdate := version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT || version.Operation == logentry.OperationType_OPERATION_TYPE_UPDATE_TOKEN
+	if r.firstSequence == 0 && origin == originSuspect && isUpdate {
+		origin = originUnknown // The record's creation lies in a gap.
+	}
 	if isStored && origin == originUnknown {
 		r.reviewReason = skipUnknownWriter
 	} else if isStored && origin == originRollback && revision < r.writtenRevision {

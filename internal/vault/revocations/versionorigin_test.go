@@ -289,6 +289,19 @@ func TestRevocationListSkipsRecordsWithAnUnknownWriter(t *testing.T) {
 	})
 }
 
+func TestRevocationListTakesNoUpdateAfterAGapForACreation(t *testing.T) {
+	f := newListFixture(t, true)
+	gapEnd := f.log.GetHead().GetSequence()
+	row := &logentry.AccountRow{Uid: 1, CreatedSequence: 1, Revision: f.getNextSequence()}
+	f.addEntry(&logentry.Entry{
+		Principal: suspectPrincipal, Mutations: []*logentry.Mutation{f.buildMutation(logentry.NameKey(logentry.KindAccount, listedName), row)},
+		Operations: []*logentry.OperationRecord{{Type: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, MutationCount: 1}},
+	})
+	f.revokeAccount()
+	require.NoError(t, f.shard.AppendAfterGap(t.Context(), f.log.Entries[gapEnd:]))
+	require.Equal(t, []string{"unknown_writer"}, f.listSkipReasons())
+}
+
 func TestRevocationListIgnoresOnlyDuplicatesOfListedRevocations(t *testing.T) {
 	for _, principal := range []string{suspectPrincipal, ownerPrincipal} {
 		for _, source := range []string{"image", "restore job"} {
