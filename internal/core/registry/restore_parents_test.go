@@ -3,14 +3,17 @@ package registry_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // restoreAll runs a job during which the operator commits concurrentWrites.
@@ -65,6 +68,27 @@ func TestRestoreRecreatesNoTokenWhoseAncestorIsKept(t *testing.T) {
 		require.Equal(t, stateActive, f.getToken(ids[ancestorIndex]).GetState())
 		require.EqualValues(t, 2, report.GetKeptWriteCount())
 	}
+}
+
+func TestRecreatedParentGivesItsChildNoScopeOfAKeptWrite(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a", "read", "transfer"))
+	parentID := f.write(wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", TokenId: f.generateID("a", 2*time.Hour), ClientSecret: true})).GetTokenId()
+	childID := f.write(wrapRequest(&tessalyv1.IssueTokenRequest{
+		Account: "a", TokenId: f.generateID("a", time.Hour), ParentTokenId: parentID, Scopes: []string{"transfer"},
+	})).GetTokenId()
+	hasTransferScope := func() bool {
+		return f.getToken(childID).GetState() == stateActive && slices.Contains(f.getAccount("a").GetScopes(), "transfer")
+	}
+	require.True(t, hasTransferScope())
+	f.write(setScopes("a", "read"))
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(parentID))
+	f.openJob(operator, "job", nil)
+	f.write(setScopes("a", "read", "transfer"))
+	require.False(t, hasTransferScope())
+	f.completeJob("job", target)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, hasTransferScope()) })
 }
 
 // Whatever clients write between its steps, a job makes only those tokens valid that were valid at the target time.
