@@ -133,3 +133,40 @@ func TestBlockedPrincipalsUndoneWritesReturnOnlyIfAccepted(t *testing.T) {
 	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--wait", "--accept-reinstated-writes")
 	c.requireValid(stolen.Token)
 }
+
+func TestBlockedPrincipalsIndirectGrantsRequireAcceptance(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	thief, writeAsThief := c.createWriter("admin/thief")
+	// The operator removes the access of the accounts under "refused/", and the thief that of those under "allowed/".
+	for prefix, commitRemoval := range map[string]func(client.Operation){
+		"refused/": func(operation client.Operation) { c.commitWrite(operation) },
+		"allowed/": func(operation client.Operation) { writeAsThief(operation) },
+	} {
+		descendant, disabled, restored := prefix+"descendant", prefix+"disabled", prefix+"restored"
+		for _, name := range []string{descendant, disabled, restored} {
+			c.commitWrite(client.CreateAccount{Name: name})
+		}
+		parent := writeAsThief(client.IssueToken{Account: descendant, TTL: longTokenTTL})
+		child := c.commitWrite(client.IssueToken{Account: descendant, ParentID: parent.TokenID})
+		writeAsThief(client.UpdateAccount{Name: disabled, Scopes: &[]string{"root"}})
+		grant := writeAsThief(client.UpdateAccount{Name: restored, Scopes: &[]string{"root"}})
+		c.commitWrite(client.DeleteAccount{Name: restored})
+		c.restorePrefix(restored, grant.CommitTime)
+
+		target := c.commitWrite(client.CreateAccount{Name: prefix + "unchanged"}).CommitTime
+		commitRemoval(client.DeleteToken{TokenID: child.TokenID})
+		commitRemoval(client.UpdateAccount{Name: disabled, Disabled: new(true)})
+		commitRemoval(client.UpdateAccount{Name: restored, Scopes: &[]string{"read"}})
+		// Another writer's document does not remove access.
+		for _, name := range []string{descendant, disabled, restored} {
+			c.waitForArchive(c.commitWrite(client.UpdateAccount{Name: name, Document: new([]byte("document"))}).CommitTime)
+			stdout, _ := c.runner.runText(exitSuccess, "restore", "plan", "--prefix", name, "--to", formatTime(target), "--block", thief)
+			if prefix == "refused/" {
+				assert.Regexp(t, "UNDONE WRITES THAT COME BACK\n"+thief+" +1\n", stdout, "account=%s", name)
+				assert.Contains(t, stdout, "--accept-reinstated-writes", "account=%s", name)
+			} else {
+				assert.NotContains(t, stdout, "--accept-reinstated-writes", "account=%s", name)
+			}
+		}
+	}
+}

@@ -112,26 +112,34 @@ func (p *planner) planBlockedAccountWrites(ctx context.Context, account *account
 		}
 	}
 	rows, uid := append(rows, nil), account.target.GetUid()
+	// A write that disables the account removes each of its scopes too.
+	var disablers []history.Writer
 	for _, scope := range append([]string{""}, account.target.GetScopes()...) {
-		if !hasAccess(account.target, uid, scope) || hasAccess(s.liveAccount, uid, scope) {
+		if !hasAccess(account.target, uid, scope) || hasAccess(s.liveAccount, uid, scope) && len(disablers) == 0 {
 			continue
 		}
-		removal := accessRemoval{scope: scope}
+		removal, isRestored := accessRemoval{scope: scope, removers: slices.Clone(disablers)}, false
 		for index, version := range versions {
 			had, has := hasAccess(rows[index+1], uid, scope), hasAccess(rows[index], uid, scope)
 			if version.Sequence > p.targetSequence && had && !has {
 				removal.removers = append(removal.removers, history.Writer{Principal: version.Principal})
-			} else if version.Sequence <= p.targetSequence && !had {
+			} else if version.Sequence <= p.targetSequence && !had && has {
 				p.addBlockedWrite(version, removal.removers)
-				break
+				// A restore repeats an earlier grant, which can be any of them.
+				if isRestored = isRestored || registry.IsRestorePrincipal(version.Principal); !isRestored {
+					break
+				}
 			}
+		}
+		if scope == "" {
+			disablers = removal.removers
 		}
 		removals = append(removals, removal)
 	}
 	return removals, nil
 }
 
-// planBlockedIssuance takes a token's version at the target time.
+// planBlockedIssuance takes a token's version at the target time. The issuers of its ancestors have also given its access.
 func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChanges, version *history.Version, removals []accessRemoval,
 	tokenRemovers map[token.ID][]history.Writer,
 ) error {
@@ -152,7 +160,10 @@ func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChang
 			removers = append(removers, removal.removers...)
 		}
 	}
-	if len(removers) > 0 && !version.Operation.IsIssuance() {
+	if len(removers) == 0 {
+		return nil
+	}
+	if !version.Operation.IsIssuance() {
 		issuance, err := p.findIssuance(ctx, account.name, key.UID, key.TokenID)
 		if err != nil {
 			return err
@@ -160,6 +171,13 @@ func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChang
 		version = &issuance
 	}
 	p.addBlockedWrite(version, removers)
+	for _, id := range row.ListAncestors() {
+		issuance, err := p.findAncestorIssuance(ctx, account.name, key.UID, id)
+		if err != nil {
+			return err
+		}
+		p.addBlockedWrite(issuance, removers)
+	}
 	return nil
 }
 

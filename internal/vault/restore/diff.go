@@ -98,6 +98,18 @@ func (p *planner) findIssuance(ctx context.Context, name string, uid uint64, id 
 	return history.Version{}, nil
 }
 
+// findAncestorIssuance is findIssuance with a cache for the current account.
+func (p *planner) findAncestorIssuance(ctx context.Context, name string, uid uint64, id token.ID) (*history.Version, error) {
+	if p.ancestorIssuances[id] == nil {
+		issuance, err := p.findIssuance(ctx, name, uid, id)
+		if err != nil {
+			return nil, err
+		}
+		p.ancestorIssuances[id] = &issuance
+	}
+	return p.ancestorIssuances[id], nil
+}
+
 // findNamedAncestorIssuer returns RecordDiff.DescendsFrom. An ancestor from before the target time does not count, because
 // a stolen provisioner has then issued it for a legitimate workload.
 func (p *planner) findNamedAncestorIssuer(ctx context.Context, name string, change *rowChange, issuer string) (string, error) {
@@ -113,17 +125,11 @@ func (p *planner) findNamedAncestorIssuer(ctx context.Context, name string, chan
 		return "", fmt.Errorf("decode archived row of token_id=%s: %w", change.key.TokenID, err)
 	}
 	for _, id := range row.ListAncestors() {
-		if _, isCached := p.ancestorIssuers[id]; !isCached {
-			issuance, err := p.findIssuance(ctx, name, change.key.UID, id)
-			if err != nil {
-				return "", err
-			} else if issuance.Sequence <= p.targetSequence {
-				issuance.Principal = ""
-			}
-			p.ancestorIssuers[id] = issuance.Principal
-		}
-		if isNamed(p.ancestorIssuers[id]) {
-			return p.ancestorIssuers[id], nil
+		issuance, err := p.findAncestorIssuance(ctx, name, change.key.UID, id)
+		if err != nil {
+			return "", err
+		} else if issuance.Sequence > p.targetSequence && isNamed(issuance.Principal) {
+			return issuance.Principal, nil
 		}
 	}
 	return "", nil

@@ -83,7 +83,10 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
-	p := &planner{comparison: c, request: request, plan: plan, visitDiff: visitDiff, ancestorIssuers: map[token.ID]string{}, reinstatedWrites: map[writeID]bool{}}
+	p := &planner{
+		comparison: c, request: request, plan: plan, visitDiff: visitDiff,
+		ancestorIssuances: map[token.ID]*history.Version{}, reinstatedWrites: map[writeID]bool{},
+	}
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
 		return nil, err
 	}
@@ -117,8 +120,8 @@ type planner struct {
 	plan      *vaultv1.RestorePlan
 	visitDiff DiffFunc
 	wildcards map[token.Digest]*logentry.RevocationRow
-	// ancestorIssuers caches, for the current account, who issued an ancestor after the target time.
-	ancestorIssuers map[token.ID]string
+	// ancestorIssuances is the cache of findAncestorIssuance.
+	ancestorIssuances map[token.ID]*history.Version
 	// reinstatedWrites is the set of those that the plan counts for the current account.
 	reinstatedWrites map[writeID]bool
 }
@@ -155,7 +158,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	if err := p.restrictBlockedAccount(account); err != nil {
 		return err
 	}
-	clear(p.ancestorIssuers)
+	clear(p.ancestorIssuances)
 	clear(p.reinstatedWrites)
 	var regained regainedAccess
 	hasSteps, grantsAccess, hasBlocks := false, false, len(p.request.GetSpecification().GetBlockedPrincipals()) > 0
