@@ -35,7 +35,7 @@ proposes. Such a leader used to stop before it answered, and could now have offe
 
 The simulation finds three mutants within 36 seeds: a floor without the promise, a promise despite leases, and an offer that waits for neither fsync. Two narrower ones, which each skip the wait on one side,
 survived 100 seeds. The offer and the append share a link, so such an entry nearly always commits anyway. `TestGatewayStoreAcceptsAnOfferOnceItHasTheEntry` fails for each of them.
-That test is also the only evidence for the rule on incarnations, and no test changes the voters during an offer.
+That test is also the only evidence for the rule on incarnations. [Later tests](unexplained-results.md#two-fsync-mutants-of-commit-offers) block each fsync, and change the voters.
 
 ## Results
 

@@ -19,4 +19,4 @@ The first four were also run at e4225d2, and failed there too. No token was wron
 
 All five seeds pass with these fixes. No further seeds were run after them. The two default seeds had missed what one seed in six found, so a change of recoveries needs a run with new seeds.
 
-**Still unexplained.** The original failure of the life cycle test was recorded seven hours before those tombstones were added, so it had another cause.
+**Still unexplained.** The original failure of the life cycle test was recorded seven hours before those tombstones were added, so it had another cause. [Eighteen later seeds](unexplained-results.md#the-life-cycle-test) passed.

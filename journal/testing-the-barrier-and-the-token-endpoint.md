@@ -19,7 +19,7 @@ Two language models that had written none of this code ran it as separate proces
 | A separate client under faults, with leases, mixed versions and HTTP pipelining | 571 faults, 2.09 million checks, and 8,150 admin writes after a withdrawal, of which none succeeded. It found a planted bug in commit offers within 10 s. |
 | Different callers on shared connections | 9.8 million answers |
 | Eviction, old and truncated checkpoints, and restores | 199,815 comparisons |
-| Index files that were removed, damaged or swapped, and kills during their migration | 67 faults. After the removal of segments, 31 answers differed for a time; the 17 that were inspected named a gap. |
+| Index files that were removed, damaged or swapped, and kills during their migration | 67 faults. After the removal of segments, 31 answers differed for a time; the 17 that were inspected named a gap. A [repetition](unexplained-results.md#answers-after-a-lost-segment) classified all of its own. |
 
 An older recorder reported that a prefix revocation was applied more than once. That is the [intended repeat](prefix-revocation-attempts.md) of an incomplete one: in the 16 cases that were inspected, no application followed the reported commit time.
 
