@@ -34,3 +34,36 @@ func TestUndoingAJobRecreatesTheRulesWhoseNamesAreFree(t *testing.T) {
 	require.Equal(t, ids, c.listRuleIDs())
 	require.Equal(t, []keptWrite{{Account: accounts[0], Field: "federation_rule"}}, report.KeptWrites)
 }
+
+func TestUndoingAJobReturnsNoRuleWhoseNameWasRevoked(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2})
+	account := c.createAccountOnEveryShard()[0]
+	createRule := func(name string) string {
+		result, err := c.operator.CreateFederationRule(c.ctx, buildFixedKeyRule(t, name, account))
+		require.NoError(t, err)
+		return result.TokenID
+	}
+	revokeRule := func(name string) error {
+		_, err := c.operator.RevokeFederationRule(c.ctx, name)
+		return err
+	}
+	createRule("revoked-before")
+	require.NoError(t, revokeRule("revoked-before"))
+	withoutRules := c.commitWrite(client.UpdateAccount{Name: account, Disabled: new(false)}).CommitTime
+	names := []string{"revoked-before", "created-again", "only-removed"}
+	for _, name := range names {
+		createRule(name)
+	}
+	unrevokedID := createRule("unrevoked")
+	c.waitForArchive(time.Now())
+	job := c.restorePrefix(account, withoutRules)
+
+	createRule("created-again")
+	for _, name := range names {
+		require.NoError(t, revokeRule(name), "name=%s", name)
+	}
+	require.Equal(t, client.ReasonNotFound, client.ReasonOf(revokeRule("never-created")))
+	c.waitForArchive(time.Now())
+	c.restorePrefix(account, job.OpenTime)
+	require.Equal(t, []string{unrevokedID}, c.listRuleIDs())
+}

@@ -181,7 +181,7 @@ type WriteRequest struct {
 	// principal is from a proof that precedes the write's arrival, and the request has one operation. If its evaluation fails or
 	// rejects the operation, the call has no effect and fails with UNAUTHENTICATED.
 	IsProvisional bool `protobuf:"varint,51,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	// Set if the one operation creates a federation rule, once every node is upgraded.
+	// Set if the one operation revokes a federation rule by name, or creates one after every node is upgraded.
 	RuleStep      *RuleStep `protobuf:"bytes,60,opt,name=rule_step,json=ruleStep,proto3" json:"rule_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -350,7 +350,7 @@ func (x *WriteRequest) GetRuleStep() *RuleStep {
 	return nil
 }
 
-// RuleStep says what a gateway has found out about the name of a new federation rule.
+// RuleStep says what a gateway has found out about the name of a federation rule.
 type RuleStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -359,6 +359,7 @@ type RuleStep struct {
 	//	*RuleStep_ClaimTime
 	//	*RuleStep_ExistingAccountUid
 	//	*RuleStep_ConflictingAccount
+	//	*RuleStep_RevokedName
 	Kind          isRuleStep_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -437,6 +438,15 @@ func (x *RuleStep) GetConflictingAccount() string {
 	return ""
 }
 
+func (x *RuleStep) GetRevokedName() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RuleStep_RevokedName); ok {
+			return x.RevokedName
+		}
+	}
+	return ""
+}
+
 type isRuleStep_Kind interface {
 	isRuleStep_Kind()
 }
@@ -461,6 +471,11 @@ type RuleStep_ConflictingAccount struct {
 	ConflictingAccount string `protobuf:"bytes,4,opt,name=conflicting_account,json=conflictingAccount,proto3,oneof"`
 }
 
+type RuleStep_RevokedName struct {
+	// The operation revokes the rule that the gateway has found under this name, if any. The shard also revokes its removed ones.
+	RevokedName string `protobuf:"bytes,5,opt,name=revoked_name,json=revokedName,proto3,oneof"`
+}
+
 func (*RuleStep_ClaimsName) isRuleStep_Kind() {}
 
 func (*RuleStep_ClaimTime) isRuleStep_Kind() {}
@@ -468,6 +483,8 @@ func (*RuleStep_ClaimTime) isRuleStep_Kind() {}
 func (*RuleStep_ExistingAccountUid) isRuleStep_Kind() {}
 
 func (*RuleStep_ConflictingAccount) isRuleStep_Kind() {}
+
+func (*RuleStep_RevokedName) isRuleStep_Kind() {}
 
 // IndexUsage is the memory that one shard's rows took in a gateway's index.
 type IndexUsage struct {
@@ -3626,14 +3643,15 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x11known_commit_time\x18) \x01(\x10R\x0fknownCommitTime\x12-\n" +
 	"\x12authorization_term\x182 \x01(\x04R\x11authorizationTerm\x12%\n" +
 	"\x0eis_provisional\x183 \x01(\bR\risProvisional\x126\n" +
-	"\trule_step\x18< \x01(\v2\x19.tessaly.node.v1.RuleStepR\bruleStep\"\xbd\x01\n" +
+	"\trule_step\x18< \x01(\v2\x19.tessaly.node.v1.RuleStepR\bruleStep\"\xe2\x01\n" +
 	"\bRuleStep\x12!\n" +
 	"\vclaims_name\x18\x01 \x01(\bH\x00R\n" +
 	"claimsName\x12\x1f\n" +
 	"\n" +
 	"claim_time\x18\x02 \x01(\x10H\x00R\tclaimTime\x122\n" +
 	"\x14existing_account_uid\x18\x03 \x01(\x06H\x00R\x12existingAccountUid\x121\n" +
-	"\x13conflicting_account\x18\x04 \x01(\tH\x00R\x12conflictingAccountB\x06\n" +
+	"\x13conflicting_account\x18\x04 \x01(\tH\x00R\x12conflictingAccount\x12#\n" +
+	"\frevoked_name\x18\x05 \x01(\tH\x00R\vrevokedNameB\x06\n" +
 	"\x04kind\"G\n" +
 	"\n" +
 	"IndexUsage\x12\x1a\n" +
@@ -4087,6 +4105,7 @@ func file_internal_nodepb_shard_proto_init() {
 		(*RuleStep_ClaimTime)(nil),
 		(*RuleStep_ExistingAccountUid)(nil),
 		(*RuleStep_ConflictingAccount)(nil),
+		(*RuleStep_RevokedName)(nil),
 	}
 	file_internal_nodepb_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*ReadRequest_GetAccount)(nil),

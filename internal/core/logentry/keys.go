@@ -88,7 +88,7 @@ const (
 	// write or revoke. It is never removed.
 	KindFormerAdmin Kind = 0x38
 	// KindRuleList is keyed by the name of a federation rule, and holds the ID and a SHA-256 of each rule with that name that a
-	// restore may recreate. Another shard's claim of the name removes it.
+	// restore may recreate. Another shard's claim of the name sets each SHA-256 to zero.
 	KindRuleList Kind = 0x39
 	// KindOrigin has no further key bytes and holds the 8-byte commit time of the shard's first entry, which writes
 	// it. It tells apart the states of two clusters with the same ID. A history from before this kind has none.

@@ -202,6 +202,9 @@ func (e *evaluator) evaluateOperation(operation *tessalyv1.Operation) (effect, e
 	case *tessalyv1.Operation_DeleteToken:
 		return e.deleteToken(kind.DeleteToken)
 	case *tessalyv1.Operation_RevokeToken:
+		if name := e.ruleStep.GetRevokedName(); name != "" {
+			return e.revokeRuleName(name, kind.RevokeToken)
+		}
 		return e.revokeToken(kind.RevokeToken)
 	case *tessalyv1.Operation_RevokeAccountTokens:
 		return e.revokeAccountTokens(kind.RevokeAccountTokens)

@@ -1,9 +1,12 @@
 package registry
 
 import (
+	"cmp"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -47,8 +50,8 @@ func (e *evaluator) claimRuleName(request *nodepb.WriteRequest) Outcome {
 	if result.GetError() == nil {
 		creation := request.GetOperations()[0].GetIssueToken()
 		name := creation.GetFederationRule().GetName()
-		if creation.GetAccount() == "" && len(e.getListedRules(name)) > 0 {
-			e.deleteRow(logentry.NameKey(logentry.KindRuleList, name))
+		if creation.GetAccount() == "" {
+			e.clearRuleDigests(name)
 		}
 		key, _ := e.findNameClaim(e.CommitTime, name)
 		e.putRow(key, &logentry.RequestRow{CommitTime: e.CommitTime})
@@ -56,6 +59,33 @@ func (e *evaluator) claimRuleName(request *nodepb.WriteRequest) Outcome {
 		result.CommitTime = convertTime(e.CommitTime)
 	}
 	return Outcome{Results: []*tessalyv1.WriteResult{result}, NeedsNoEntry: result.GetError() != nil}
+}
+
+// revokeRuleName evaluates a request with nodepb.RuleStep.revoked_name. A gateway's index lacks the removed rules, which a restore
+// could recreate, so it also revokes every listed rule.
+func (e *evaluator) revokeRuleName(name string, request *tessalyv1.RevokeTokenRequest) (effect, error) {
+	elements, err := e.getListedRules(name), e.access.RequireOperator("revoke a federation rule")
+	for _, element := range elements {
+		err = cmp.Or(err, e.checkNotBlocked(e.getMarker(token.ID(element)).GetAccount()))
+	}
+	if err != nil {
+		return effect{}, err
+	}
+	committed, err := e.revokeToken(request)
+	if err != nil {
+		return effect{}, err
+	}
+	for _, element := range e.getRuleList(name) {
+		id := token.ID(element)
+		if !e.isIDRevoked(id) {
+			e.putRow(logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: e.Sequence})
+		}
+		if committed.matchedNothing {
+			marker := e.getMarker(id)
+			committed.name, committed.uid, committed.matchedNothing = marker.GetAccount(), marker.GetAccountUid(), false
+		}
+	}
+	return committed, nil
 }
 
 // checkRuleName answers a creation that adds no rule.

@@ -11,6 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -29,6 +30,25 @@ func removeRule(t *testing.T) (f *fixture, ruleID string, withRule registrytest.
 	f.restoreAll(withoutRule)
 	require.Nil(t, f.getToken(ruleID))
 	return f, ruleID, withRule
+}
+
+func (f *fixture) claimFromAnotherShard() {
+	claim := f.prepareRequest(operator, "", createRule())
+	claim.Operations[0].GetIssueToken().Account = ""
+	claim.RuleStep = &nodepb.RuleStep{Kind: &nodepb.RuleStep_ClaimsName{ClaimsName: true}}
+	outcome, err := registry.Evaluate(f, f.GetEnvironment(), claim)
+	require.NoError(f.t, err)
+	f.Commit(outcome.Mutations)
+}
+
+// revokeRuleName commits what a gateway sends if its index has no rule of that name on the shard.
+func (f *fixture) revokeRuleName(principal *nodepb.Principal, requestID, name string) registry.Outcome {
+	request := f.prepareRequest(principal, requestID, registry.BuildTokenRevocation(token.ID{}))
+	request.RuleStep = &nodepb.RuleStep{Kind: &nodepb.RuleStep_RevokedName{RevokedName: name}}
+	outcome, err := registry.Evaluate(f, f.GetEnvironment(), request)
+	require.NoError(f.t, err)
+	f.Commit(outcome.Mutations)
+	return outcome
 }
 
 func requireOmittedRule(t *testing.T, ruleID string, report *tessalyv1.RestoreReport) {
@@ -91,12 +111,7 @@ func TestRestoreRecreatesNoRuleWhoseNameIsTaken(t *testing.T) {
 	requireOmittedRule(t, ruleID, f.applySteps("job", steps...).GetJobs()[0].GetReport())
 
 	f, ruleID, withRule = removeRule(t)
-	claim := f.prepareRequest(operator, "", createRule())
-	claim.Operations[0].GetIssueToken().Account = ""
-	claim.RuleStep = &nodepb.RuleStep{Kind: &nodepb.RuleStep_ClaimsName{ClaimsName: true}}
-	outcome, err := registry.Evaluate(f, f.GetEnvironment(), claim)
-	require.NoError(t, err)
-	f.Commit(outcome.Mutations)
+	f.claimFromAnotherShard()
 	requireOmittedRule(t, ruleID, f.restoreAll(withRule))
 	require.Nil(t, f.getToken(ruleID))
 }
@@ -118,4 +133,70 @@ func TestVaultCannotAlterARecreatedRule(t *testing.T) {
 	steps[0].GetRestoreToken().GetRow().FederationRule = altered
 	requireOmittedRule(t, ruleID, f.applySteps("job", steps...).GetJobs()[0].GetReport())
 	require.Nil(t, f.getToken(ruleID))
+}
+
+func TestRevocationByNameCoversTheRuleOfASweptAccount(t *testing.T) {
+	f := newFixture(t)
+	ruleID := f.write(createAccount("a"), createRule()).GetTokenId()
+	f.completeUpgrade()
+	target := maps.Clone(f.Rows)
+	f.write(deleteAccount("a"))
+	f.advanceTime(25 * time.Hour)
+	f.sweep()
+	require.Zero(t, f.revokeRuleName(operator, "absent", "other").Results[0].GetAccountUid())
+	for _, requestID := range []string{"first", "first", "second"} {
+		require.NotZero(t, f.revokeRuleName(operator, requestID, "rule").Results[0].GetAccountUid())
+	}
+	f.restoreAll(target)
+	require.Equal(t, stateRevoked, f.getToken(ruleID).GetState())
+}
+
+func TestRevocationByNameHoldsAtEveryStepOfARestore(t *testing.T) {
+	for _, isRecreated := range []bool{false, true} {
+		f, ruleID, withRule := removeRule(t)
+		f.openJob(operator, "job", nil)
+		steps := f.computeSteps(withRule)
+		if isRecreated {
+			f.applySteps("job", steps...)
+		}
+		f.revokeRuleName(operator, "revocation", "rule")
+		f.applySteps("job", steps...)
+		require.Equal(t, stateRevoked, f.getToken(ruleID).GetState())
+	}
+}
+
+func TestDelayedRevocationByNameSparesAReplacement(t *testing.T) {
+	f, _, _ := removeRule(t)
+	f.revokeRuleName(operator, "revocation", "rule")
+	replacementID := f.submitRuleStep("replacement", f.claimRuleName()).GetTokenId()
+	f.revokeRuleName(operator, "revocation", "rule")
+	require.Equal(t, stateActive, f.getToken(replacementID).GetState())
+}
+
+func TestRefusedRevocationByNameChangesNothing(t *testing.T) {
+	f, _, _ := removeRule(t)
+	f.openJob(operator, "job", nil, operator.GetName())
+	for _, principal := range []*nodepb.Principal{admin, operator} {
+		outcome := f.revokeRuleName(principal, "", "rule")
+		require.Equal(t, permissionDenied, outcome.Results[0].GetError().GetReason())
+		require.Empty(t, outcome.Mutations)
+	}
+}
+
+// The recovery also loses the claim that kept a restore from recreating the rule.
+func TestMergeReturnsALostRevocationByName(t *testing.T) {
+	f, ruleID, withRule := removeRule(t)
+	recovered := maps.Clone(f.Rows)
+	f.claimFromAnotherShard()
+	var lost []*logentry.Row
+	for _, mutation := range f.revokeRuleName(operator, "revocation", "rule").Mutations {
+		if logentry.KindOf(mutation.GetKey()) == logentry.KindTokenRevocation {
+			lost = append(lost, &logentry.Row{Key: mutation.GetKey(), Value: mutation.GetValue()})
+		}
+	}
+	f.Rows = recovered
+	f.startEpoch(&logentry.RecoveryRow{AcceptedBy: "operator:root"})
+	f.mergeRevocations("a", &nodepb.MergeRevocationsRequest{Revocations: lost})
+	f.restoreAll(withRule)
+	require.Equal(t, stateRevoked, f.getToken(ruleID).GetState())
 }

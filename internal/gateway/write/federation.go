@@ -160,8 +160,8 @@ type NamedRules struct {
 	ShardErrors []error
 }
 
-// RevokeRule revokes the rules with a name. Every shard records the request, because a delayed attempt may find a later rule on any.
-// While a shard is unavailable, it revokes the rules on the others, and reports an unknown outcome.
+// RevokeRule revokes the rules with a name, also the removed ones. Every shard records the request, because a delayed attempt may find
+// a later rule on any. While a shard is unavailable, it revokes the rules on the others, and reports an unknown outcome.
 func (r *Request) RevokeRule(ctx context.Context, request *tessalyv1.RevokeFederationRuleRequest, rules NamedRules) (*tessalyv1.WriteResult, error) {
 	c, err := r.beginRuleCall(ctx, registry.BuildRuleRevocation(request))
 	if err != nil {
@@ -180,7 +180,9 @@ func (r *Request) RevokeRule(ctx context.Context, request *tessalyv1.RevokeFeder
 	if err != nil {
 		return nil, err
 	}
-	results, err := c.sendParts(c.requestID, nil, operations)
+	// A store of the previous release ignores the step, and has no removed rule that a restore could recreate.
+	step := &nodepb.RuleStep{Kind: &nodepb.RuleStep_RevokedName{RevokedName: request.GetName()}}
+	results, err := c.sendParts(c.requestID, step, operations)
 	if err != nil {
 		return nil, err
 	}
