@@ -199,5 +199,9 @@ func TestVaultVerifyAndKeyCommands(t *testing.T) {
 	require.NoError(t, os.Truncate(segments[0], 600))
 	require.Equal(t, false, f.run(exitFailure, "verify --offline")["intact"])
 	f.run(exitFailure, "verify")
-	f.run(exitSuccess, "verify")
+	// The copy is damaged until it has fetched the segment's entries from the store again.
+	require.Eventually(t, func() bool {
+		exitCode, _ := f.execute(t.Context(), "verify")
+		return exitCode == exitSuccess
+	}, time.Minute, 20*time.Millisecond)
 }
