@@ -26,3 +26,6 @@ down to 5 MiB and a store exited. Now it went down to 35 MiB, and none did.
 
 **Cost.** Three atomic reads for each write. With the default minimum, a flood is slowed only when it would take the space down to half of the minimum within about a second.
 Revocations are never refused, so they can still fill a disk, and so can a store that is low while a majority is not.
+
+**A follow-up.** The credit is computed up to a second apart from the shortage. So a shard whose stores were already below the minimum was sometimes refused with the message
+about writes in progress, and `TestNearlyFullDisksAreKeptForRevocations` failed once. A limit from a disk at its floor now gives the message of the shortage.

@@ -23,6 +23,8 @@ const (
 	minObservedBytes                   = 32 << 20
 	// A store that has committed less than minActiveBytes in an interval measures only once per maintenanceInterval.
 	minActiveBytes = 64 << 10
+	// exhaustedLimit is the limit of a disk that was already at its floor when it was measured.
+	exhaustedLimit = math.MinInt64
 )
 
 // diskCredit reserves the voters' disk space for a write before it is proposed. Their reports are a moment old, in which a flood
@@ -95,7 +97,11 @@ func (c *diskCredit) findCommittedBytes(instant time.Duration) int64 {
 func (s *Store) updateCreditLimits(own diskSample) {
 	amplification := s.credit.estimateAmplification()
 	computeLimit := func(report *nodepb.DiskReport, committedBytes int64, use DiskUse) int64 {
-		return committedBytes + int64(float64(report.GetAvailableBytes()-report.GetReserveBytes()/floorDivisors[use])/amplification)
+		spareBytes := report.GetAvailableBytes() - report.GetReserveBytes()/floorDivisors[use]
+		if spareBytes <= 0 {
+			return exhaustedLimit
+		}
+		return committedBytes + int64(float64(spareBytes)/amplification)
 	}
 	topology, limitsByStore, storeCount := s.options.Topology.Get(), map[uint64]map[DiskUse]int64{}, int64(0)
 	for _, node := range topology.GetNodes() {
@@ -156,6 +162,9 @@ func (s *Store) checkDiskCredit(shard uint32, use DiskUse, ownBytes int64) error
 	limits := found.retention.creditLimits.Load()
 	if limits == nil || s.credit.committedBytes.Load()+limits.leaderCount*(s.admittedBytes.Load()-ownBytes) < limits.committedBytes[use] {
 		return nil
+	}
+	if limits.committedBytes[use] == exhaustedLimit {
+		return newSpaceShortageError(shard)
 	}
 	return status.Errorf(codes.ResourceExhausted, "shard=%d has writes in progress that may take its stores below store.minimum_free_space", shard)
 }

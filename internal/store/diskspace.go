@@ -29,6 +29,11 @@ const (
 // IsLowOnSpace reports whether the store's disk is using its reserve. It performs no I/O.
 func (s *Store) IsLowOnSpace() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes }
 
+func newSpaceShortageError(shard uint32) error {
+	return status.Errorf(codes.ResourceExhausted,
+		"shard=%d accepts only revocations, restores and operators' deletes, because its stores are below store.minimum_free_space", shard)
+}
+
 // checkDiskSpace judges a submission of byteCount.
 func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error {
 	if use == DiskUseWholeReserve {
@@ -36,8 +41,7 @@ func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error
 	}
 	isShort, isOut, isUnknown := s.options.GetSpaceShortage(GetGroup(shard))
 	if isOut || isShort && use == DiskUseNoReserve {
-		return status.Errorf(codes.ResourceExhausted,
-			"shard=%d accepts only revocations, restores and operators' deletes, because its stores are below store.minimum_free_space", shard)
+		return newSpaceShortageError(shard)
 	} else if isUnknown && use == DiskUseNoReserve {
 		// The gateway repeats the call, and the first probes of a store that has started take under a second.
 		return status.Errorf(codes.Unavailable, "shard=%d has no quorum that is known to be above store.minimum_free_space", shard)
