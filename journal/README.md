@@ -12,7 +12,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 | Restores | [The live side](restore-fence.md), [the vault's side](restore.md), [throughput](restore-throughput.md), [pacing](background-pacing.md), [rebuild and forced recovery](disaster-recovery.md), [wrong restores in the first release](restore-correctness.md), [only a recovery ends a fork](fork-needs-a-recovery.md), [a merge only adds revocations](merge-only-adds-revocations.md), [a second restore brings back what the first has undone](reinstated-writes.md), [`trust-disk` asks about a disk's former host](trusted-disk-former-host.md), [what callers wait for during bulk work](bulk-work.md), [the rules that a restore may recreate](restored-federation-rules.md) |
 | Operations | [Operator procedures](operator-procedures.md), [how the other operations scale](operation-scaling.md), [limits of the public listeners](listener-limits.md), [memory of calls](memory-budgets.md), [proxies during a fault](connection-draining.md), [the layout of the code](code-layout.md), [the image and the Helm charts](kubernetes.md), [readiness under partial faults](readiness.md), [gateways that join and leave by themselves](gateway-membership.md), [events, revocation by issuer, and the console](investigation.md) |
 | Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [the second release](performance-second-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md), [the final results](final-results.md), [the cost of the fixes since 61c3ceb4](cost-of-format-level-6.md) |
-| Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md), [the final check of the promises](final-promise-check.md), [the other final checks](final-checks.md) |
+| Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md), [the final check of the promises](final-promise-check.md), [the other final checks](final-checks.md), [results that were unexplained](unexplained-results.md) |
 | Reviews by a language model | [The live path](review-live.md), [the vault and restores](review-vault.md), [the speed work](review-speed-work.md), [the network path](review-transport.md), [probes, callbacks and fan-out](review-fleet-work.md) |
 | Reviews against the libraries' sources, by a language model | [Gateway and network](review-final-edge.md), [Raft](review-final-core.md), [store](review-final-store.md), [vault](review-final-vault.md), [commands and tools](review-final-tools.md) |
 
@@ -21,6 +21,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 One entry per bug. [Known issues](../docs/known-issues.md) lists those that are open, and [the cost of the fixes](cost-of-the-fixes.md) has their joint measurement.
 
 - [The acceptance ignored a copy that missed the approval](bug-acceptance-ignored-returned-copy.md)
+- [An acceptance waited for every shard, and a large one never ended](bug-acceptance-never-ends.md)
 - [An acceptance timed out on the prefix revocations of an earlier release](bug-acceptance-timed-out-on-old-prefix-rows.md)
 - [The acceptance took an older vault's silence for agreement](bug-acceptance-trusted-older-vault.md)
 - [The acceptance used the operator's clock](bug-acceptance-used-operator-clock.md)
@@ -92,6 +93,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
 - [A vault copy without history passed its verification](bug-empty-copy-passed-verification.md)
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
+- [A recovery applied an old log on top of a snapshot](bug-epoch-applied-an-old-log-over-a-snapshot.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
 - [An expired token was valid after the clocks stepped forward](bug-expired-token-valid-after-a-clock-step.md)
@@ -177,6 +179,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A pause of the gateway counted as a check stream's backlog](bug-pause-counted-as-check-backlog.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
+- [A vault copy signs a gap as permanent although another copy has entries inside it](bug-permanent-gap-skips-run-of-another-copy.md)
 - [The plan of a refilling copy omitted a principal's earlier writes](bug-plan-omitted-earlier-writes.md)
 - [A power loss after two drains left a shard without a leader](bug-power-loss-after-drains.md)
 - [A prefix revocation spared tokens from before its commit time](bug-prefix-revocation-spares-earlier-tokens.md)
@@ -193,6 +196,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
 - [A rebuild took an unchecked image](bug-rebuild-took-an-unchecked-image.md)
 - [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
+- [A recreated parent gives its child a scope of a kept write](bug-recreated-parent-gains-a-kept-scope.md)
 - [The cost of a refill grew with the square of the epochs](bug-refill-cost-grew-with-the-square-of-the-epochs.md)
 - [The refill of one shard delayed the others](bug-refill-of-one-shard-delayed-the-others.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
@@ -254,6 +258,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
 - [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
+- [A token that is rotated during a restore regains a withdrawn scope](bug-rotation-during-restore-regains-scope.md)
 - [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
 - [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
 - [A change of its account's scopes gave an admin token a new history quota](bug-scope-change-resets-history-quota.md)
@@ -268,10 +273,12 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A recovered shard lacked a revocation that the other shards had](bug-shared-revocation-lost-on-one-shard.md)
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
 - [The simulation failed at random](bug-simulation-false-alarms.md)
+- [A forced recovery copied too much, from too few stores](bug-slow-forced-recovery.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A snapshot replaced the only intact replica](bug-snapshot-replaced-the-intact-replica.md)
 - [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
 - [A space inside quotes left an imported secret valid](bug-space-inside-quotes-ends-unwrapping.md)
+- [A plan without the cluster hid a gap](bug-stale-plan-hid-a-gap.md)
 - [A stale read had no bound after the clocks were corrected](bug-stale-read-after-clock-correction.md)
 - [One copy's stalled bucket blocked every restore](bug-stalled-copy-blocked-restores.md)
 - [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
@@ -309,6 +316,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An unreadable segment ended every verification](bug-unreadable-segment-stopped-verification.md)
 - [A request ID that was never used was refused as reused](bug-unused-request-id-is-refused-as-reused.md)
 - [A replica that could not be verified blocked its store's drain](bug-unverified-replica-blocked-a-drain.md)
+- [An update after a gap counted as a creation](bug-update-after-a-gap-was-a-creation.md)
 - [A used token was listed as unused](bug-used-token-was-listed-as-unused.md)
 - [The vault's index ignored the minimum free space](bug-vault-index-ignored-the-minimum-space.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)

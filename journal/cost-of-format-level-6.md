@@ -23,3 +23,14 @@ No answer was wrong, and no request failed.
 
 **Result.** The latencies are within the noise. CPU per write is 2% higher in the median, and CPU per check lower. The benchmark charges to the writes whatever the checks
 do not explain, and the total CPU time of the runs did not rise, so those two may only have traded places. The runs are short and small, and do not separate the fixes.
+
+**With a restore.** 61c3ceb4 and 66b4b5cd ran in the same way, with `--tokens 600000 --restore-bytes 1GiB --duration 15s`. Each restored 420 MB, with no mismatch, wrong
+answer or failed request.
+
+| During the restore | 61c3ceb4 | 66b4b5cd |
+|---|---|---|
+| Duration, s | 15.1; 9.6; 8.4 | 6.5; 14.7; 13.0 |
+| Check p99, ms | 17.7; 16.1; 15.9 | 19.5; 16.6; 15.6 |
+| Revocation p99, ms | 98; 114; 91 | 198; 131; 126 |
+
+The durations overlap. The revocation p99 was higher in all three runs, and the cause was not looked for.
