@@ -15,3 +15,8 @@ A task's alarm ends with its first appended entries, or the first rows of an ima
 
 **Cost.** The image's position is fixed as early as before, but its rows are read only after the catch-up. So the head becomes restorable later, and two stores keep a view open for that time.
 Stores of 61c3ceb4 cannot show their lineage alone, so with them the image still comes first. So does the first image of an epoch.
+
+**The first reproduction no longer applies.** It required the newest 60% of the budget to be archived, because a full store used to discard its oldest entries. A full store now
+[keeps the oldest](backlog-across-voters.md#which-entries-a-full-store-gives-up), which are restorable, and the tail of its log. In one run of that case with both changes, the copies
+archived sequences 5 to 72 and everything from 1,072 on, including all writes after their return. But 286 of the last 384 writes before the return were in the permanent gap, and
+by the new rule the stores had discarded them before it. That last part was inferred from the sequences, and not read from the stores.
