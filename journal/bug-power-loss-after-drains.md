@@ -13,3 +13,8 @@
 **Tests.** `TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes`, `TestVoterWithTheLongestLogLearnsTheConfigurationFromAPreVote`, `TestVotersAreNotDurableBeforeTheirRecordIs` and `TestEarlierVoterStaysUntilAMajorityHasRecordedTheChange`. `TestPowerLossAfterTwoDrainsNeedsNoOperator` runs it on processes. It first waited for the deletion, by when the shard's next idle entry had often stored the commit index. It now stops the nodes as soon as the new voters have applied the change, and failed 5 of 6 runs without the first part of the fix. Without the fix, the simulation's fault `drain-power-loss` failed 5 of 32 seeds. A shard that release 3c33107 had left without a leader served 2 s after the upgrade.
 
 **Cost.** A deletion waits for one more fsync and probe.
+
+**The simulation has lost this mutant.** After the fixes of format level 6, about 190 seeds of `drain-power-loss` all passed without the first part of the fix, where 3 of at most 12 had
+failed before. In one replayed seed, the old voters deleted their replicas 1.6 to 1.9 s after the change began, so a later entry has probably stored the commit index by then. The new
+comparison before a deletion was suspected, but about 25 seeds without it passed too. The cause is unknown. `TestUnitTestsDetectRemovedVoterRules` now requires the
+unit test to detect the mutant, which is weaker: it no longer shows that the simulation could find such a bug.

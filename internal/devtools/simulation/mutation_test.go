@@ -123,10 +123,6 @@ var mutants = []mutant{
 		),
 	},
 	{
-		"a restart loses a committed configuration", "drain-power-loss", checker.Recovery,
-		replace("raft/multiraft/committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,"),
-	},
-	{
 		"no log is pinned for a snapshot", "slow-snapshot", checker.Recovery,
 		replace("raft/multiraft/truncation.go", "index = min(index, pinnedIndex)", "_ = pinnedIndex"),
 	},

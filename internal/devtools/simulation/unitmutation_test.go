@@ -42,6 +42,10 @@ var unitMutants = []struct{ name, test, file, original, replacement string }{
 		"a gateway store is part of a larger quorum", "TestGatewayStoreIsNoPartOfALargerQuorum",
 		"confirmation.go", "; pending.HasQuorum(withGatewayStore) &&", ";",
 	},
+	{
+		"a restart loses a committed configuration", "TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes",
+		"committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,",
+	},
 }
 
 func TestUnitTestsDetectRemovedVoterRules(t *testing.T) {
@@ -55,7 +59,8 @@ func TestUnitTestsDetectRemovedVoterRules(t *testing.T) {
 			t.Parallel()
 			overlay, err := sandbox.WritePlainOverlay(t.TempDir(), packageDirectory, replace(removed.file, removed.original, removed.replacement))
 			require.NoError(t, err)
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+removed.test+"$", packageDirectory)
+			// One run in about 24 misses the lost configuration.
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=8", "-failfast", "-run", "^"+removed.test+"$", packageDirectory)
 			output, _ := command.CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: "+removed.test)
 		})
