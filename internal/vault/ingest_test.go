@@ -200,6 +200,14 @@ func TestCopyFollowsAnotherWhileCutFromTheStores(t *testing.T) {
 	h.write(10)
 	h.waitUntilArchived("a1")
 	h.cutFeed(func(_, copyName string) bool { return copyName == "a" }, "a1")
+	// The status names a source only after its entries are appended, and the alarm may be that of another shard.
+	h.waitUntil("a1", func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		h.write(1)
+		for _, shard := range status.GetShards() {
+			assert.Equal(t, "b1", shard.GetSource())
+		}
+		assert.Len(t, status.GetShards(), testShardCount)
+	})
 	h.write(10)
 	require.Equal(t, "b1", h.waitUntilArchived("a1").GetShards()[0].GetSource())
 }
