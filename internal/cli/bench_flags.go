@@ -51,7 +51,7 @@ func (s *benchSettings) registerRunFlags(command *cobra.Command) {
 	flags.BoolVar(&options.Workload.RequireScopes, "require-scopes", false, "make every check name a scope (default true for fleet; the first release needs false)")
 	flags.IntVar(&callers.ConnectionCount, "connections", 0, "check connections in total (default: grpc 8, http and agent 512 per gateway, fleet 10000)")
 	flags.StringVar((*string)(&callers.Path), "path", string(callers.Path), "barrier, or lease, which enables leases in a temporary cluster")
-	flags.BoolVar(&callers.Failover, "failover", false, "let the Go client send checks to other gateways")
+	flags.BoolVar(&callers.Failover, "failover", false, "let the Go client and the fleet send checks to other gateways")
 	flags.BoolVar(&callers.UseProfileIdentity, "profile-identity", false, "send the load as the profile's identity instead of a new admin token")
 
 	cluster := &options.Cluster

@@ -23,18 +23,29 @@ const checkStreamID = 1
 // time: the even ones as unary calls, and the odd ones on a check stream, as the Go client does. It does not use
 // that client, of which thousands would cost more than the servers under test.
 func OpenFleetChecker(ctx context.Context, options UnaryOptions) (Pool, error) {
-	headers := newGRPCHeaders(options)
+	var fallbackDials []DialFunc
+	for _, address := range options.FallbackAddresses {
+		fallback := options
+		fallback.Address = address
+		fallbackDials = append(fallbackDials, newFleetDial(fallback))
+	}
 	return OpenPool(ctx, PoolOptions{
 		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1, CheckRate: options.CheckRate,
-		ReplacementPeriod: FleetReplacementPeriod,
-		Dial: func(ctx context.Context, index int) (net.Conn, Session, error) {
-			return dialFleet(ctx, &options, headers, index)
-		},
+		ReplacementPeriod: FleetReplacementPeriod, Dial: newFleetDial(options), FallbackDials: fallbackDials,
 	})
 }
 
+func newFleetDial(options UnaryOptions) DialFunc {
+	headers := newGRPCHeaders(options)
+	return func(ctx context.Context, index int) (net.Conn, Session, error) {
+		return dialFleet(ctx, &options, headers, index)
+	}
+}
+
+func isStreamCaller(index int) bool { return index%2 == 1 }
+
 func dialFleet(ctx context.Context, options *UnaryOptions, headers *grpcHeaders, index int) (net.Conn, Session, error) {
-	if index%2 == 0 {
+	if !isStreamCaller(index) {
 		return dialGRPC(ctx, options, headers)
 	}
 	return dialCheckStream(ctx, options)

@@ -32,6 +32,7 @@ var errLoopBehind = fmt.Errorf("not sent: the generator's scheduling lag exceede
 type loopChecker struct {
 	options PoolOptions
 	loops   []*eventLoop
+	origin  time.Time
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,6 +48,9 @@ type eventLoop struct {
 	// connections is indexed like the pool's, and nil where a dial is in progress or another loop is responsible.
 	connections []atomic.Pointer[loopConnection]
 	dialed      chan *loopConnection
+
+	// failover is nil without PoolOptions.FallbackDials. Otherwise it replaces idle and waiting.
+	failover *callerSet
 
 	// mutex guards idle and lastFailure. It is acquired after a connection's, and never held during a system call.
 	mutex sync.Mutex
@@ -71,16 +75,23 @@ type eventLoop struct {
 // loopConnection is one socket. Its replacement is a new value with the same index.
 type loopConnection struct {
 	index int
-	// mutex guards the remaining fields, and the use of the socket.
-	mutex    sync.Mutex
+	// caller is nil without failover.
+	caller    *failoverCaller
+	slotIndex int
+	// mutex guards the remaining fields, and the use of the socket. It is the caller's, if there is one.
+	mutex    *sync.Mutex
 	isClosed bool
 	socket   *loopSocket
 	session  Session
-	// check is nil if none is in flight.
+	// check is nil if none is in flight, and always with failover.
 	check        *Check
 	requestCount uint64
 	// reader is set while a read waits for the rest of an answer.
 	reader *answerReader
+}
+
+func (c *loopConnection) hasPendingRequest() bool {
+	return c.check != nil || c.caller != nil && c.caller.slots[c.slotIndex].pendingSerial != 0
 }
 
 func countLoops(options PoolOptions) int {
@@ -92,28 +103,40 @@ func countLoops(options PoolOptions) int {
 }
 
 func openLoopChecker(ctx context.Context, options PoolOptions) (*loopChecker, error) {
-	c := &loopChecker{options: options, dialSlots: make(chan struct{}, maxConcurrentDials)}
+	c := &loopChecker{options: options, origin: time.Now(), dialSlots: make(chan struct{}, maxConcurrentDials)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	loopCount := countLoops(options)
+	loopCount, indexCount := countLoops(options), options.ConnectionCount
+	if len(options.FallbackDials) > 0 {
+		indexCount *= 2
+	}
 	for range loopCount {
 		events, err := newEventSet()
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 		c.loops = append(c.loops, &eventLoop{
-			checker: c, events: events, connections: make([]atomic.Pointer[loopConnection], options.ConnectionCount),
-			dialed:              make(chan *loopConnection, options.ConnectionCount),
+			checker: c, events: events, connections: make([]atomic.Pointer[loopConnection], indexCount),
+			dialed:              make(chan *loopConnection, indexCount),
 			replacementInterval: options.ReplacementPeriod * time.Duration(loopCount) / time.Duration(options.ConnectionCount),
 		})
 	}
-	if err := dialAll(ctx, options.ConnectionCount, func(ctx context.Context, index int) error {
-		// Consecutive indexes share a loop, so that each has every kind of connection.
-		return c.loops[index*loopCount/options.ConnectionCount].dial(ctx, index, dialTimeout)
-	}); err != nil {
+	dial := func(ctx context.Context, index int) error { return c.getLoop(index).dial(ctx, index, dialTimeout) }
+	if len(options.FallbackDials) > 0 {
+		callers := createFailoverCallers(c)
+		dial = func(ctx context.Context, index int) error { return callers[index].dialAllSlots(ctx) }
+	}
+	if err := dialAll(ctx, options.ConnectionCount, dial); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
+
+// getLoop gives consecutive indexes one loop, so that each has every kind of connection.
+func (c *loopChecker) getLoop(index int) *eventLoop {
+	return c.loops[index*len(c.loops)/c.options.ConnectionCount]
+}
+
+func (c *loopChecker) getElapsed() time.Duration { return time.Since(c.origin) }
 
 // StartCheck is never called: newCheckSenders passes each check to one of the loops.
 func (c *loopChecker) StartCheck(check *Check) {
@@ -135,9 +158,14 @@ func (c *loopChecker) Close() (err error) {
 
 // dial may be called by any goroutine.
 func (l *eventLoop) dial(ctx context.Context, index int, timeout time.Duration) error {
+	return l.openConnection(ctx, &loopConnection{index: index, mutex: new(sync.Mutex)}, l.checker.options.Dial, timeout)
+}
+
+// openConnection completes connection, and passes it to the loop.
+func (l *eventLoop) openConnection(ctx context.Context, connection *loopConnection, dial DialFunc, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	socket, session, err := l.checker.options.Dial(ctx, index)
+	socket, session, err := dial(ctx, connection.index%l.checker.options.ConnectionCount)
 	if err != nil {
 		return err
 	}
@@ -145,7 +173,8 @@ func (l *eventLoop) dial(ctx context.Context, index int, timeout time.Duration) 
 	if !isDetachable {
 		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS: %w", socket, errors.ErrUnsupported)
 	} else if err = detachable.transport.detach(); err == nil {
-		l.dialed <- &loopConnection{index: index, socket: detachable, session: session}
+		connection.socket, connection.session = detachable, session
+		l.dialed <- connection
 		return nil
 	}
 	return errors.Join(err, socket.Close())
@@ -168,11 +197,23 @@ func (l *eventLoop) adoptDialed() {
 		connection := <-l.dialed
 		connection.mutex.Lock()
 		l.connections[connection.index].Store(connection)
-		l.addIdleConnection(connection)
+		if connection.caller != nil {
+			connection.caller.handleDialed(connection)
+		} else {
+			l.addIdleConnection(connection)
+		}
 		if err := l.events.add(connection.socket.transport.descriptor, connection.index); err != nil {
 			l.closeConnection(connection, err)
 		}
+		l.advanceCaller(connection)
 		connection.mutex.Unlock()
+	}
+}
+
+// advanceCaller requires the connection's mutex.
+func (l *eventLoop) advanceCaller(connection *loopConnection) {
+	if connection.caller != nil {
+		connection.caller.advance(l)
 	}
 }
 
@@ -184,6 +225,10 @@ func (l *eventLoop) closeConnection(connection *loopConnection, cause error) {
 	_ = connection.socket.Close() // The cause is what matters.
 	connection.isClosed = true
 	l.connections[connection.index].Store(nil)
+	if connection.caller != nil {
+		connection.caller.handleClose(connection, cause)
+		return
+	}
 	if connection.check != nil {
 		connection.check.Complete(Answer{Err: cause})
 	}
@@ -253,6 +298,8 @@ func (l *eventLoop) getLastFailure() error {
 func (l *eventLoop) StartCheck(check *Check) {
 	if check.lag > maxQueueTime {
 		check.Complete(Answer{Err: errLoopBehind})
+	} else if l.failover != nil {
+		l.failover.startCheck(l, check)
 	} else if len(l.waiting) > 0 || !l.trySend(check) {
 		l.waiting = append(l.waiting, check)
 	}
@@ -268,17 +315,22 @@ func (l *eventLoop) trySend(check *Check) bool {
 		return false
 	}
 	defer connection.mutex.Unlock()
-	connection.check, l.batch[0] = check, check
+	connection.check = check
+	if err := l.writeRequest(connection, check); err != nil {
+		l.closeConnection(connection, err)
+	}
+	return true
+}
+
+// writeRequest requires the connection's mutex.
+func (l *eventLoop) writeRequest(connection *loopConnection, check *Check) (err error) {
+	l.batch[0] = check
 	connection.requestCount++
-	var err error
 	if l.buffer, err = connection.session.AppendRequests(l.buffer[:0], l.batch[:]); err == nil {
 		check.RecordSend()
 		_, err = connection.socket.Write(l.buffer)
 	}
-	if err != nil {
-		l.closeConnection(connection, err)
-	}
-	return true
+	return err
 }
 
 // poll reads the answers that have arrived. If there are none, it waits for one for up to timeout.
@@ -289,7 +341,9 @@ func (l *eventLoop) poll(timeout time.Duration) {
 	l.adoptDialed()
 	l.sendWaiting(now)
 	l.replaceConnection(now)
-	if now.After(l.nextScan) {
+	if l.failover != nil {
+		l.failover.advanceDueCallers(l)
+	} else if now.After(l.nextScan) {
 		l.nextScan = now.Add(timeoutScanInterval)
 		l.closeConnectionsIf(errNoAnswer, func(connection *loopConnection) bool {
 			return connection.check != nil && connection.check.Deadline().Before(now)
@@ -313,13 +367,21 @@ func (l *eventLoop) replaceConnection(now time.Time) {
 	case l.replacementInterval == 0:
 	case l.nextReplacement.IsZero():
 		l.nextReplacement = now.Add(rand.N(l.replacementInterval))
-	case now.After(l.nextReplacement):
-		if connection := l.lockIdleConnection(); connection != nil {
-			l.closeConnection(connection, net.ErrClosed)
-			connection.mutex.Unlock()
-			l.nextReplacement = l.nextReplacement.Add(l.replacementInterval)
-		}
+	case now.After(l.nextReplacement) && l.tryReplaceConnection():
+		l.nextReplacement = l.nextReplacement.Add(l.replacementInterval)
 	}
+}
+
+func (l *eventLoop) tryReplaceConnection() bool {
+	if l.failover != nil {
+		return l.failover.tryReplaceConnection()
+	}
+	connection := l.lockIdleConnection()
+	if connection != nil {
+		l.closeConnection(connection, net.ErrClosed)
+		connection.mutex.Unlock()
+	}
+	return connection != nil
 }
 
 // readAnswers reads from the connections of owner, which may be another loop.
@@ -327,6 +389,7 @@ func (l *eventLoop) readAnswers(owner *eventLoop, timeout time.Duration) {
 	for _, index := range owner.events.wait(&l.eventBuffer, timeout) {
 		if connection := owner.tryLockConnection(index); connection != nil {
 			l.readAnswer(owner, connection)
+			l.advanceCaller(connection)
 			connection.mutex.Unlock()
 		}
 	}
@@ -350,8 +413,10 @@ func (l *eventLoop) readAnswer(owner *eventLoop, connection *loopConnection) {
 	switch check := connection.check; {
 	case reader.err != nil:
 		owner.closeConnection(connection, reader.err)
-	case check == nil || reader.requestIndex != connection.requestCount-1:
+	case !connection.hasPendingRequest() || reader.requestIndex != connection.requestCount-1:
 		owner.closeConnection(connection, fmt.Errorf("request_index=%d has an answer but is not pending", reader.requestIndex))
+	case connection.caller != nil:
+		connection.caller.handleAnswer(connection, reader.answer)
 	default:
 		connection.check = nil
 		owner.addIdleConnection(connection)

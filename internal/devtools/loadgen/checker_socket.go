@@ -32,7 +32,12 @@ func newLoopSocket(ctx context.Context, socket net.Conn, config *tls.Config) (*l
 	s := &loopSocket{transport: detachableSocket{Conn: socket}}
 	if s.Conn = &s.transport; config != nil {
 		secure := tls.Client(&s.transport, config)
-		if err := secure.HandshakeContext(ctx); err != nil {
+		limit := findHandshakeLimit(ctx)
+		s.transport.handshakeLimit = limit
+		limit.acquireSlot()
+		err := secure.HandshakeContext(ctx)
+		limit.releaseSlot()
+		if s.transport.handshakeLimit = nil; err != nil {
 			return nil, errors.Join(fmt.Errorf("address=%s: %w", socket.RemoteAddr(), err), socket.Close())
 		}
 		s.Conn = secure
@@ -46,8 +51,10 @@ func (s *loopSocket) Read(buffer []byte) (int, error) { return s.input.Read(buff
 // detachableSocket is an ordinary connection until detach. From then on only one thread uses it.
 type detachableSocket struct {
 	net.Conn
-	isDetached bool
-	descriptor int
+	// handshakeLimit is set during a handshake that holds one of its slots.
+	handshakeLimit *handshakeLimit
+	isDetached     bool
+	descriptor     int
 	// isReadable is set by an event, and cleared by a read that has emptied the socket.
 	isReadable bool
 	// waitForInput returns true after the next event, or false if the reader must give up.
@@ -76,6 +83,8 @@ func (s *detachableSocket) detach() error {
 
 func (s *detachableSocket) Read(buffer []byte) (int, error) {
 	if !s.isDetached {
+		s.handshakeLimit.releaseSlot()
+		defer s.handshakeLimit.acquireSlot()
 		return s.Conn.Read(buffer)
 	}
 	for s.isReadable || s.waitForInput() {

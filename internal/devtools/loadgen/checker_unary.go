@@ -47,6 +47,8 @@ type UnaryOptions struct {
 	CheckRate int
 	// OmitSendTime selects the barrier path.
 	OmitSendTime bool
+	// FallbackAddresses are the gateways of other zones to which the callers of OpenFleetChecker fail over.
+	FallbackAddresses []string
 }
 
 // getSendTime returns the send time of a request in Unix nanoseconds, or zero to omit it.
@@ -64,6 +66,7 @@ func (o *UnaryOptions) DialTLS(ctx context.Context, protocol string) (net.Conn, 
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(o.Address) // The dial reports a malformed address.
 	}
+	findHandshakeLimit(ctx).waitForEntry()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", o.Address)
 	if err != nil {
 		return nil, err
@@ -80,10 +83,14 @@ type Session interface {
 	ReadAnswer() (requestIndex uint64, answer Answer, err error)
 }
 
+// DialFunc returns a connection that is ready for requests. index is below PoolOptions.ConnectionCount.
+type DialFunc func(ctx context.Context, index int) (net.Conn, Session, error)
+
 // PoolOptions describes the connections of a Pool.
 type PoolOptions struct {
-	// Dial returns a connection that is ready for requests. index is below ConnectionCount.
-	Dial            func(ctx context.Context, index int) (net.Conn, Session, error)
+	Dial DialFunc
+	// FallbackDials, unless empty, make each index a failoverCaller. They require a ReplacementPeriod.
+	FallbackDials   []DialFunc
 	ConnectionCount int
 	// Concurrency is the number of batches in flight over all connections, and at least ConnectionCount.
 	Concurrency int

@@ -87,6 +87,9 @@ type mockCheckService struct {
 	unaryCount, streamedCount, connectionCount atomic.Int64
 	// isUnresponsive makes each check wait until its call ends.
 	isUnresponsive atomic.Bool
+	// isUnavailable makes each check's result unavailable.
+	isUnavailable atomic.Bool
+	stopServer    func()
 }
 
 func (s *mockCheckService) computeResponse(ctx context.Context, secret, scope string) (*tessalyv1.CheckResponse, error) {
@@ -99,6 +102,9 @@ func (s *mockCheckService) computeResponse(ctx context.Context, secret, scope st
 	if s.isUnresponsive.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if s.isUnavailable.Load() {
+		return &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}, nil
 	}
 	answer := s.mock.computeAnswer(secret, scope)
 	return &tessalyv1.CheckResponse{
@@ -142,6 +148,7 @@ func serveMock(t *testing.T, mock *mockRegistry, connectionCount int) (*mockChec
 	}})))
 	tessalyv1.RegisterCheckServiceServer(server, service)
 	go func() { _ = server.Serve(listener) }()
+	service.stopServer = server.Stop
 	t.Cleanup(server.Stop)
 	return service, UnaryOptions{Address: listener.Addr().String(), TLS: buildClientTLS(certificateSource), ConnectionCount: connectionCount}
 }

@@ -139,7 +139,7 @@ func (s *CallerSet) openChecker(ctx context.Context, gateway *tessalyv1.Endpoint
 		if options.OpenChecker != nil {
 			return options.OpenChecker(ctx, unary, s.target.cluster.Manifest().CAFile)
 		} else if options.Protocol == ProtocolFleet {
-			return loadgen.OpenFleetChecker(ctx, unary)
+			return s.openFleetChecker(ctx, gateway, options, unary)
 		}
 		return loadgen.OpenGRPCChecker(ctx, unary)
 	case ProtocolHTTP:
@@ -168,6 +168,21 @@ func (s *CallerSet) openChecker(ctx context.Context, gateway *tessalyv1.Endpoint
 		group = append(group, loadgen.ClientChecker{Client: member})
 	}
 	return group, nil
+}
+
+func (s *CallerSet) openFleetChecker(ctx context.Context, gateway *tessalyv1.Endpoint, options CallerOptions, unary loadgen.UnaryOptions) (loadgen.Pool, error) {
+	if options.Failover {
+		gateways, err := s.target.selectGateways(CallerOptions{})
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range gateways {
+			if other.Zone != gateway.Zone {
+				unary.FallbackAddresses = append(unary.FallbackAddresses, other.GrpcAddress)
+			}
+		}
+	}
+	return loadgen.OpenFleetChecker(ctx, unary)
 }
 
 // buildUnaryOptions returns the address and the identity for the gateway's HTTP listener if that is the protocol, and

@@ -55,7 +55,7 @@ type CallerOptions struct {
 	Zone string
 	// GatewayAddress, unless empty, limits the traffic to the gateway with that gRPC address.
 	GatewayAddress string
-	// Failover lets the Go client send checks to any gateway, preferring its zone. Otherwise each caller
+	// Failover lets the Go client and the fleet's callers send checks to any gateway, preferring its zone. Otherwise each caller
 	// uses one gateway, so that a failure can be attributed to it.
 	Failover bool
 	// UseProfileIdentity sends the traffic as the profile's identity instead of a new admin token.
@@ -170,8 +170,8 @@ func (o CallerOptions) validate() error {
 		return fmt.Errorf("connections=%d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
 	case o.ConnectionCount != 0 && o.Protocol == ProtocolClient:
 		return fmt.Errorf("connections=%d requires protocol grpc, http, agent or fleet; the Go client opens connections as it needs them", o.ConnectionCount)
-	case o.Failover && o.Protocol != ProtocolClient && o.Protocol != ProtocolAgent:
-		return fmt.Errorf("protocol=%s, expected client or agent for failover", o.Protocol)
+	case o.Failover && o.Protocol != ProtocolClient && o.Protocol != ProtocolAgent && o.Protocol != ProtocolFleet:
+		return fmt.Errorf("protocol=%s, expected client, agent or fleet for failover", o.Protocol)
 	}
 	return nil
 }
