@@ -3,8 +3,10 @@ package nonblocking
 import (
 	"errors"
 	"os"
+	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +15,9 @@ import (
 type kernelTimer struct {
 	file *os.File
 	raw  syscall.RawConn
+	// mutex keeps Close from releasing fileDescriptor during a system call. That is negative afterwards.
+	mutex          sync.RWMutex
+	fileDescriptor int
 }
 
 func newKernelTimer(expire func()) (Timer, error) {
@@ -20,7 +25,7 @@ func newKernelTimer(expire func()) (Timer, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &kernelTimer{file: os.NewFile(uintptr(fileDescriptor), "timerfd")}
+	t := &kernelTimer{file: os.NewFile(uintptr(fileDescriptor), "timerfd"), fileDescriptor: fileDescriptor}
 	if t.raw, err = t.file.SyscallConn(); err != nil {
 		return nil, errors.Join(err, t.file.Close())
 	}
@@ -44,11 +49,24 @@ func (t *kernelTimer) Reset(delay time.Duration) { t.setTime(max(delay, 1)) }
 
 func (t *kernelTimer) Stop() { t.setTime(0) }
 
-// setTime can fail only after Close.
 func (t *kernelTimer) setTime(delay time.Duration) {
-	_ = t.raw.Control(func(fileDescriptor uintptr) {
-		_ = unix.TimerfdSettime(int(fileDescriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
-	})
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.fileDescriptor >= 0 {
+		SetTimerDescriptor(t.fileDescriptor, delay)
+	}
 }
 
-func (t *kernelTimer) Close() { _ = t.file.Close() }
+func (t *kernelTimer) Close() {
+	t.mutex.Lock()
+	t.fileDescriptor = -1
+	t.mutex.Unlock()
+	_ = t.file.Close()
+}
+
+// SetTimerDescriptor makes a timerfd expire once after delay, or never if that is zero.
+func SetTimerDescriptor(fileDescriptor int, delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	//nolint:gosec // The kernel only reads setting. The call cannot block, and fails only for invalid arguments.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(fileDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+}

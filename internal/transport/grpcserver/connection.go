@@ -64,6 +64,8 @@ type connection struct {
 	// unstarted holds the calls whose handlers start before the next read from the socket, unless their
 	// requests are complete earlier.
 	unstarted []*stream
+	// firstUnstarted is the initial storage of unstarted.
+	firstUnstarted [1]*stream
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
 	inlineRunCount      uint64
@@ -74,7 +76,7 @@ type connection struct {
 	mutex sync.Mutex
 	state connectionState
 	// streams holds each call until its handler has returned.
-	streams      map[uint32]*stream
+	streams      streamSet
 	lastStreamID uint32
 	turn         turnCounter
 	// sendWindow is the connection's window, and streamSendWindow that of a new stream.
@@ -117,10 +119,10 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 
 func newConnection(server *Server, accepted net.Conn) *connection {
 	c := &connection{
-		server: server, socket: socket{Connection: poller.NewConnection(accepted)}, streams: map[uint32]*stream{},
+		server: server, socket: socket{Connection: poller.NewConnection(accepted)},
 		sendWindow: initialWindow, streamSendWindow: initialWindow,
 	}
-	c.output.shrunk.L = &c.mutex
+	c.output.shrunk.L, c.unstarted = &c.mutex, c.firstUnstarted[:0]
 	c.socket.handshake.Begin(server.options.Limiter)
 	c.socket.SetPoller(server.poller, c.readFrames)
 	return c
@@ -301,7 +303,7 @@ func (c *connection) startDraining() {
 // finishIfUnused ends a draining or closed connection that has nothing left to do. The caller holds the mutex.
 func (c *connection) finishIfUnused() {
 	switch {
-	case len(c.streams) > 0:
+	case c.streams.count() > 0:
 	case c.state == stateClosed:
 		c.server.removeConnection(c)
 	case c.state == stateDraining && c.output.size() == 0 && !c.output.isFlushing:
@@ -337,7 +339,7 @@ func (c *connection) close() {
 		// This releases what the credentials hold. Its TLS alert fails at once.
 		_ = c.secure.Close()
 	}
-	for _, call := range c.streams {
+	for call := range c.streams.iterate {
 		call.close()
 	}
 	c.output.charge.Close()

@@ -58,7 +58,7 @@ func (c *connection) handleStreamError(err error) bool {
 // findStream returns nil for a closed stream, whose frames may have been in transit, and an error for one
 // that the client has not opened. The caller holds the mutex.
 func (c *connection) findStream(id uint32) (*stream, error) {
-	if call := c.streams[id]; call != nil && !call.isClosed {
+	if call := c.streams.find(id); call != nil && !call.isClosed {
 		return call, nil
 	}
 	if id%2 == 0 || id > c.lastStreamID && c.state != stateDraining {
@@ -88,7 +88,7 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 		return nil
 	}
 	c.lastStreamID = id
-	if len(c.streams) >= c.server.options.MaxStreams {
+	if c.streams.count() >= c.server.options.MaxStreams {
 		c.output.addReset(id, http2.ErrCodeRefusedStream)
 		return nil
 	}
@@ -102,7 +102,8 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 		call.sendStatus(request.httpStatus, appendField(encodeStatus(request.refusal), "grpc-accept-encoding", "identity"))
 		return nil
 	}
-	c.streams[id], c.unstarted = call, append(c.unstarted, call)
+	c.streams.add(call)
+	c.unstarted = append(c.unstarted, call)
 	return nil
 }
 
@@ -162,7 +163,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 	case call.isRequestEnded && !call.isStarted:
 		return call, nil
 	case !call.claimReceive():
-	case !call.isBulk.Load() || len(c.streams) == 1:
+	case !call.isBulk.Load() || c.streams.count() == 1:
 		return call, nil
 	default:
 		// A large message would delay the other calls.
@@ -190,7 +191,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	}
 	if increase := window - c.streamSendWindow; increase != 0 {
 		c.streamSendWindow = window
-		for _, call := range c.streams {
+		for call := range c.streams.iterate {
 			if call.sendWindow += increase; call.sendWindow > maxWindow {
 				return errFlowControl
 			}

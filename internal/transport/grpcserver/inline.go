@@ -9,7 +9,7 @@ import (
 // stream.inlineRun is not zero meanwhile. Whoever clears it decides who reads next: the reader itself when the call's
 // code has returned, or releaseReader, which starts another reader and leaves the first goroutine to the call.
 
-// ErrDeferred is the result of a unary handler that has arranged for a call of Call.Respond.
+// ErrDeferred is the result of a handler that has arranged for a call of Call.Respond, or of Call.Finish for a stream.
 var ErrDeferred = errors.New("the response is deferred")
 
 // Call continues a call after a wait, during which it needs no goroutine.
@@ -28,18 +28,25 @@ func (c *Call) Post(task func()) {
 		go task()
 		return
 	}
-	c.connection.socket.Post(func(isReader bool) bool {
-		if isReader {
-			return (*stream)(c).runInline(task)
-		}
-		task()
-		return false
-	})
+	c.connection.socket.Post((*stream)(c), task)
+}
+
+// RunTask implements poller.TaskOwner.
+func (s *stream) RunTask(task func(), isReader bool) (isStillReader bool) {
+	if isReader {
+		return s.runInline(task)
+	}
+	task()
+	return false
 }
 
 // Respond ends a unary call whose handler returns ErrDeferred. It must be called once, also if the client has cancelled the
 // call. It waits for flow control.
 func (c *Call) Respond(response any, err error) { (*stream)(c).respond(response, err) }
+
+// Finish ends a stream whose handler returns ErrDeferred, with result as its status. It must be called once, also if the stream's
+// context has ended, which context.AfterFunc reports without a goroutine. It may wait for the socket unless it runs inline.
+func (c *Call) Finish(result error) { (*stream)(c).finish(result) }
 
 // ReleaseReader must precede every wait of an inline call other than those inside its stream's methods. The connection is
 // then read by another goroutine. It has no effect if ctx is not that of a call which occupies a reader.

@@ -121,6 +121,32 @@ func TestDeferredCallsWaitWithoutGoroutines(t *testing.T) {
 	require.NoError(t, callers.Wait())
 }
 
+func TestDeferredStreamHasNoGoroutineAndEndsInEveryWay(t *testing.T) {
+	server := startServer(t, nil)
+	client, connection := server.dial(t)
+	openStream := func(ctx context.Context) testpb.TestService_HalfDuplexCallClient {
+		stream, err := client.HalfDuplexCall(ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&testpb.StreamingOutputCallRequest{Payload: &testpb.Payload{}}))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		return stream
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	failing, _ := openStream(t.Context()), openStream(ctx)
+	require.Eventually(t, func() bool { return countGoroutinesIn("(*stream).runHandler") == 0 }, testTimeout, pollInterval)
+	require.True(t, server.HasCalls(testpb.TestService_HalfDuplexCall_FullMethodName))
+
+	require.NoError(t, failing.Send(&testpb.StreamingOutputCallRequest{}))
+	_, err := failing.Recv()
+	require.Equal(t, codes.Aborted, status.Code(err))
+	cancel()
+	require.Eventually(t, func() bool { return !server.HasCalls(testpb.TestService_HalfDuplexCall_FullMethodName) }, testTimeout, pollInterval)
+	openStream(t.Context())
+	require.NoError(t, connection.Close())
+	server.waitForConnectionCount(t, 0)
+}
+
 // A lost task would keep its call, and so its connection, for ever.
 func TestPostedTasksRunWhileConnectionsMoveAndClose(t *testing.T) {
 	server := startServer(t, nil)

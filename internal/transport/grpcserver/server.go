@@ -242,7 +242,7 @@ func (s *Server) HasCalls(streamingMethod string) bool {
 
 // hasCall requires the mutex. streamingMethod may be nil.
 func (c *connection) hasCall(streamingMethod *method) bool {
-	for _, call := range c.streams {
+	for call := range c.streams.iterate {
 		if !call.isClosed && (call.method.handleUnary != nil || call.method == streamingMethod) {
 			return true
 		}

@@ -101,6 +101,25 @@ func (e *echoService) FullDuplexCall(stream testpb.TestService_FullDuplexCallSer
 	}
 }
 
+// HalfDuplexCall is FullDuplexCall without a goroutine. It ends with ABORTED at an empty payload.
+func (e *echoService) HalfDuplexCall(stream testpb.TestService_HalfDuplexCallServer) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	context.AfterFunc(ctx, func() { GetCall(stream.Context()).Finish(context.Cause(ctx)) })
+	StartReceiving(ctx, func() bool {
+		request, err := stream.Recv()
+		if err == nil && request.GetPayload() == nil {
+			err = status.Error(codes.Aborted, "the payload is empty")
+		} else if err == nil {
+			err = stream.Send(&testpb.StreamingOutputCallResponse{Payload: request.GetPayload()})
+		}
+		if err != nil {
+			end(err)
+		}
+		return err == nil
+	})
+	return ErrDeferred
+}
+
 // bufferingCredentials reads ahead like TLS. Otherwise each frame would need a read from the socket, before which
 // every handler starts on a worker, and no unary call would run inline.
 type bufferingCredentials struct {

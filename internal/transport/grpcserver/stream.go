@@ -156,7 +156,9 @@ func (s *stream) runHandler() {
 		}
 	}
 	if s.method.handleUnary == nil {
-		s.finish(s.method.handleStream(s.method.service, s))
+		if err := s.method.handleStream(s.method.service, s); !errors.Is(err, ErrDeferred) {
+			s.finish(err)
+		}
 	} else if response, err := s.method.handleUnary(s.method.service, s.Context(), s.receiveOnlyMessage, nil); !errors.Is(err, ErrDeferred) {
 		s.respond(response, err)
 	}
@@ -189,7 +191,7 @@ func (s *stream) finish(result error) {
 	}
 	s.sendStatus(http.StatusOK, statusBlock)
 	s.received.release()
-	delete(c.streams, s.id)
+	c.streams.remove(s)
 	c.finishIfUnused()
 	if s.isInline() {
 		c.mutex.Unlock()

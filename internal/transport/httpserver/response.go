@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"net/textproto"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,11 +19,13 @@ import (
 // The handler and its tasks run on a goroutine that other connections need, so they must call ReleaseRunner before they wait.
 // The request's body can be read until the handler returns, and its context never ends.
 type Response struct {
-	socket     *poller.Connection
-	header     http.Header
-	statusCode int
-	body       []byte
-	isDeferred bool
+	socket *poller.Connection
+	header http.Header
+	// headerLines has the fields of AddHeader.
+	headerLines []byte
+	statusCode  int
+	body        []byte
+	isDeferred  bool
 	// tasks holds the posted task.
 	tasks       chan func()
 	requestBody requestBody
@@ -33,6 +36,20 @@ var responsePool = sync.Pool{New: func() any { return &Response{header: http.Hea
 
 // Header implements http.ResponseWriter.
 func (r *Response) Header() http.Header { return r.header }
+
+// AddHeader sends a field without the map of Header, and does not retain value. name must be a valid field name that the server
+// does not set itself. As in net/http, a line end in value becomes a space.
+func (r *Response) AddHeader(name string, value []byte) {
+	r.headerLines = append(append(r.headerLines, name...), ": "...)
+	start := len(r.headerLines)
+	r.headerLines = append(r.headerLines, textproto.TrimBytes(value)...)
+	for index, character := range r.headerLines[start:] {
+		if character == '\r' || character == '\n' {
+			r.headerLines[start+index] = ' '
+		}
+	}
+	r.headerLines = append(r.headerLines, "\r\n"...)
+}
 
 // WriteHeader implements http.ResponseWriter.
 func (r *Response) WriteHeader(statusCode int) { r.statusCode = cmp.Or(r.statusCode, statusCode) }
@@ -56,11 +73,14 @@ func (r *Response) Post(task func()) {
 	// r may serve another request once task has run.
 	socket := r.socket
 	r.tasks <- task
-	socket.Post(resumeReader)
+	socket.Post(readerResumer{}, nil)
 }
 
-// resumeReader has nothing to do, because the reader looks for a task whenever it resumes.
-func resumeReader(bool) (isStillReader bool) { return true }
+// readerResumer has nothing to do, because the reader looks for a task whenever it resumes.
+type readerResumer struct{}
+
+// RunTask implements poller.TaskOwner.
+func (readerResumer) RunTask(func(), bool) (isStillReader bool) { return true }
 
 // ReleaseRunner must precede any wait of the handler. It has no effect on a response of net/http.
 func ReleaseRunner(response http.ResponseWriter) {
@@ -82,14 +102,17 @@ func (r *Response) encode(output *bytes.Buffer, now time.Time) {
 	line = append(append(append(line, ' '), http.StatusText(statusCode)...), "\r\nDate: "...)
 	line = strconv.AppendInt(append(append(line, formatDate(now)...), "\r\nContent-Length: "...), int64(len(r.body)), 10)
 	output.Write(append(line, "\r\n"...))
-	_ = r.header.Write(output) // A buffer accepts everything.
+	if len(r.header) > 0 {
+		_ = r.header.Write(output) // A buffer accepts everything.
+	}
+	output.Write(r.headerLines)
 	output.WriteString("\r\n")
 	output.Write(r.body)
 }
 
 func (r *Response) release() {
 	clear(r.header)
-	if r.socket, r.statusCode, r.body = nil, 0, r.body[:0]; cap(r.body) <= maxBodyBytes {
+	if r.socket, r.statusCode, r.headerLines, r.body = nil, 0, r.headerLines[:0], r.body[:0]; max(cap(r.headerLines), cap(r.body)) <= maxBodyBytes {
 		responsePool.Put(r)
 	}
 }

@@ -45,7 +45,7 @@ type Connection struct {
 	// skippedMessageCount is the number of calls of SuggestDetach that are still to be ignored.
 	skippedMessageCount int
 
-	// hasTasks mirrors len(tasks) > 0.
+	// hasTasks is true while tasks is not empty.
 	hasTasks atomic.Bool
 
 	// mutex guards the remaining fields. It is held during a system call on fileDescriptor, but never during a wait.
@@ -61,7 +61,7 @@ type Connection struct {
 	// mayHaveInput is false from the end of a turn's input until the next turn.
 	mayHaveInput, hasEnded, isPaused bool
 	// tasks is empty while the connection is attached.
-	tasks []Task
+	tasks taskList
 	// A deadline or an unfinished write keeps the connection attached.
 	hasReadDeadline, hasWriteDeadline bool
 	writerCount                       int
@@ -119,57 +119,8 @@ func (r *messageReader) Read(buffer []byte) (int, error) {
 func (c *Connection) Pause() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isPaused = c.attached == nil && !c.mayHaveInput && len(c.tasks) == 0
+	c.isPaused = c.attached == nil && !c.mayHaveInput && c.tasks.isEmpty()
 	return c.isPaused
-}
-
-// Task is work for a connection that does not follow from its input. If isReader is true, it runs in the place of the
-// reader and under the rules of resume, and returns false if it has passed that role to another goroutine.
-type Task func(isReader bool) (isStillReader bool)
-
-// Post runs task later, and never blocks. A detached connection's reader runs it, which needs no goroutine.
-func (c *Connection) Post(task Task) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.attached != nil {
-		c.startTask(task)
-		return
-	}
-	c.hasTasks.Store(true)
-	if c.tasks = append(c.tasks, task); c.isPaused && len(c.tasks) == 1 {
-		c.poller.queueTasks(c.fileDescriptor)
-	}
-}
-
-func (c *Connection) startTask(task Task) {
-	if run := func() { task(false) }; c.poller != nil {
-		c.poller.start(run)
-	} else {
-		go run()
-	}
-}
-
-// RunTasks is called by the reader before each message. It returns false if the caller is no longer the reader.
-func (c *Connection) RunTasks() (isStillReader bool) {
-	for c.hasTasks.Load() {
-		if task := c.takeTask(); task != nil && !task(true) {
-			return false
-		}
-	}
-	return true
-}
-
-func (c *Connection) takeTask() (task Task) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.tasks) == 1 {
-		// The next Post needs no allocation.
-		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[:0]
-	} else if len(c.tasks) > 1 {
-		task, c.tasks[0], c.tasks = c.tasks[0], nil, c.tasks[1:]
-	}
-	c.hasTasks.Store(len(c.tasks) > 0)
-	return task
 }
 
 // claimReader begins a turn, and returns true if claimant must call resume.
@@ -242,10 +193,9 @@ func (c *Connection) attachLocked() *nonblocking.Connection {
 		c.poller.removeConnection(c.fileDescriptor)
 		// Unlike net.FileConn, this needs no second file descriptor, and so cannot fail.
 		c.attached = nonblocking.NewConnection(fileConnection{os.NewFile(uintptr(c.fileDescriptor), "socket"), c})
-		for _, task := range c.tasks {
-			c.startTask(task)
+		for !c.tasks.isEmpty() {
+			c.startTask(c.tasks.take())
 		}
-		c.tasks = nil
 		if c.releaseRunner(); c.isPaused {
 			c.isPaused = false
 			c.poller.start(c.resume)

@@ -89,8 +89,7 @@ func (s *eventSet) wake() {
 
 // wakeAfter makes one wait return after delay. It replaces the previous call's effect.
 func (s *eventSet) wakeAfter(delay time.Duration) {
-	// It fails only for invalid arguments. A value of zero would disarm the timer.
-	_ = unix.TimerfdSettime(s.alarm, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}, nil)
+	nonblocking.SetTimerDescriptor(s.alarm, max(delay, 1))
 }
 
 func (s *eventSet) close() {
