@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -24,21 +25,43 @@ type principalKey struct {
 	name    string
 }
 
-// accessCache saves the allocations of building a principal and parsing its scopes on every check. It holds
-// no decision: an Access depends only on the key and the scopes, which the caller has just verified and read.
+// accessCache saves the allocations of building a principal and parsing its scopes on every check. An Access depends only on the key
+// and the scopes. It is no decision, except for the arrivals that its entry covers.
 type accessCache [accessCacheSize]atomic.Pointer[cachedAccess]
 
 type cachedAccess struct {
 	key    principalKey
 	scopes []string
 	access registry.Access
+	// firstUncoveredArrival is a monotonic time. For the requests that arrived before it, the admin token was valid with these scopes.
+	firstUncoveredArrival atomic.Int64
 }
 
-// getAccess returns the Access of buildPrincipal's result, which must have that key and those scopes.
-func (c *accessCache) getAccess(key principalKey, scopes []string, buildPrincipal func() *nodepb.Principal) *registry.Access {
-	slot := &c[maphash.Comparable(accessCacheSeed, key)%accessCacheSize]
-	if entry := slot.Load(); entry != nil && entry.key == key && slices.Equal(entry.scopes, scopes) {
-		return &entry.access
+func (e *cachedAccess) coversArrival(arrival time.Duration) bool {
+	return int64(arrival) < e.firstUncoveredArrival.Load()
+}
+
+// coverArrivalsThrough may lose to a concurrent call with an earlier time, which only repeats a check.
+func (e *cachedAccess) coverArrivalsThrough(arrival time.Duration) {
+	e.firstUncoveredArrival.Store(int64(arrival) + 1)
+}
+
+func (c *accessCache) selectSlot(key principalKey) *atomic.Pointer[cachedAccess] {
+	return &c[maphash.Comparable(accessCacheSeed, key)%accessCacheSize]
+}
+
+// findEntry returns the last entry for key, whose scopes may be outdated, or nil.
+func (c *accessCache) findEntry(key principalKey) *cachedAccess {
+	if entry := c.selectSlot(key).Load(); entry != nil && entry.key == key {
+		return entry
+	}
+	return nil
+}
+
+// getEntry returns the entry for buildPrincipal's result, which must have that key and those scopes.
+func (c *accessCache) getEntry(key principalKey, scopes []string, buildPrincipal func() *nodepb.Principal) *cachedAccess {
+	if entry := c.findEntry(key); entry != nil && slices.Equal(entry.scopes, scopes) {
+		return entry
 	}
 	entry := &cachedAccess{key: key}
 	for _, scope := range scopes {
@@ -47,6 +70,6 @@ func (c *accessCache) getAccess(key principalKey, scopes []string, buildPrincipa
 	principal := buildPrincipal()
 	principal.Scopes = entry.scopes
 	entry.access = registry.NewAccess(principal)
-	slot.Store(entry)
-	return &entry.access
+	c.selectSlot(key).Store(entry)
+	return entry
 }

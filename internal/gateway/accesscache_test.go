@@ -13,9 +13,9 @@ import (
 func TestAccessCacheFollowsKeyAndScopes(t *testing.T) {
 	var cache accessCache
 	getAccess := func(name string, scopes ...string) *registry.Access {
-		return cache.getAccess(principalKey{name: name}, scopes, func() *nodepb.Principal {
+		return &cache.getEntry(principalKey{name: name}, scopes, func() *nodepb.Principal {
 			return &nodepb.Principal{Name: name, Operator: name == "operator", Scopes: scopes}
-		})
+		}).access
 	}
 	wide := getAccess("client", "tessaly:check")
 	require.Same(t, wide, getAccess("client", "tessaly:check"))

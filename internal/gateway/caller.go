@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -21,6 +20,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 )
@@ -32,6 +32,9 @@ type caller struct {
 	// adminToken takes precedence over certificates.
 	adminToken   string
 	certificates []*x509.Certificate
+	// adminTokenID and hasAdminTokenID are set by parseAdminToken.
+	adminTokenID    token.ID
+	hasAdminTokenID bool
 	// hasOwnAddress is true if the connection comes from the gateway's host, and hasOtherKernel if the caller's boot ID
 	// says that it runs elsewhere.
 	hasOwnAddress, hasOtherKernel bool
@@ -145,7 +148,7 @@ func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
 	return isRecognized
 }
 
-// tokenAttempt is the reusable memory for checking an admin token without waiting.
+// tokenAttempt is the reusable memory for checking a token without waiting.
 type tokenAttempt struct {
 	check    check
 	response tessalyv1.CheckResponse
@@ -157,6 +160,10 @@ var tokenAttemptPool = sync.Pool{New: func() any { return new(tokenAttempt) }}
 func (a *tokenAttempt) tryNow(c *caller, arrival freshness.Instant, sendTime int64) bool {
 	a.response = tessalyv1.CheckResponse{}
 	a.check.begin(c.gateway, nil, arrival, sendTime)
+	if c.hasAdminTokenID {
+		a.check.response = &a.response
+		return a.check.tryID(c.adminTokenID)
+	}
 	return a.check.tryNow(c.adminToken, &a.response)
 }
 
@@ -232,65 +239,6 @@ func buildTokenPrincipal(finished *check) *nodepb.Principal {
 		RevocationsPerMinute: finished.limits.RevocationsPerMinute,
 		WriteBytesPerMinute:  finished.limits.WriteBytesPerMinute,
 	}
-}
-
-// tryAuthorizeChecks returns the caller's access, if it includes checks. If isDecided is false, a.check must be
-// submitted, and its result passed to authorizeToken.
-func (a *tokenAttempt) tryAuthorizeChecks(c *caller, arrival freshness.Instant, sendTime int64) (access *registry.Access, isDecided bool, err error) {
-	if c.adminToken == "" {
-		access, err = c.authorizeCertificate(time.Unix(0, arrival.Wall))
-		return access, true, err
-	}
-	if !a.tryNow(c, arrival, sendTime) {
-		return nil, false, nil
-	}
-	access, err = c.authorizeToken(&a.check)
-	return access, true, err
-}
-
-// certificateAuthorization is a result of authorizeCertificate that allowed checks.
-type certificateAuthorization struct {
-	access   *registry.Access
-	validity pki.Validity
-}
-
-func (c *caller) authorizeCertificate(now time.Time) (*registry.Access, error) {
-	if c.lastAuthorization != nil {
-		if last := c.lastAuthorization.Load(); last != nil && c.gateway.options.Credentials.IsCurrent(last.validity, now) {
-			return last.access, nil
-		}
-	}
-	identity, validity, err := c.verifyCertificate()
-	if err != nil {
-		return nil, err
-	}
-	access := c.gateway.accessCache.getAccess(principalKey{role: identity.Role, name: identity.Name}, identity.Scopes,
-		func() *nodepb.Principal { return buildCertificatePrincipal(identity) })
-	err = c.requireCheckPermission(access)
-	if err == nil && c.lastAuthorization != nil {
-		c.lastAuthorization.Store(&certificateAuthorization{access: access, validity: validity})
-	}
-	return access, err
-}
-
-func (c *caller) authorizeToken(finished *check) (*registry.Access, error) {
-	if err := requireValidToken(finished); err != nil {
-		return nil, err
-	}
-	access := c.gateway.accessCache.getAccess(principalKey{tokenID: finished.id}, finished.response.GetScopes(),
-		func() *nodepb.Principal { return buildTokenPrincipal(finished) })
-	return access, c.requireCheckPermission(access)
-}
-
-func (c *caller) requireCheckPermission(access *registry.Access) error {
-	if c.isCheckOnly && !access.AllowsOnly(registry.PermissionCheck) {
-		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
-			"principal=%q can do more than check, expected a credential with only the scope %s", access.GetPrincipalName(), registry.PermissionCheck)
-	}
-	if access.AllowsAny(registry.PermissionCheck) {
-		return nil
-	}
-	return c.gateway.metrics.denials.recordError(access.GetPrincipalName(), access.RequireAny(registry.PermissionCheck))
 }
 
 // isOwnAddress treats every address that is not TCP as the host's own. local may be nil.

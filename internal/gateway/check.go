@@ -14,6 +14,7 @@ import (
 	"github.com/tessaly/registry/internal/core/validity"
 	"github.com/tessaly/registry/internal/gateway/barrier"
 	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/lastuse"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -36,7 +37,8 @@ type check struct {
 	response *tessalyv1.CheckResponse
 	limits   registry.RateLimits
 	// storage backs the account names and lists of the responses, which are valid until the next begin.
-	storage index.Storage
+	storage   index.Storage
+	useCursor lastuse.Cursor
 	// onResult receives a check that had to wait. It is called under the shard's lock and must not block.
 	onResult func(*check)
 }
@@ -48,6 +50,7 @@ func (c *check) begin(gateway *Gateway, access *registry.Access, arrival freshne
 	if gateway.options.TrustOwnClock && sendTime == 0 {
 		c.sendTime = c.arrival.Wall
 	}
+	c.awaitsAlias = false
 	c.storage.Reset()
 }
 
@@ -98,7 +101,7 @@ func (c *check) Read() freshness.Dependencies {
 	if c.response.GetResult() != tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		return dependencies
 	}
-	c.gateway.uses.Record(&c.id, c.arrivalTime.Earliest)
+	c.gateway.uses.RecordAt(&c.useCursor, &c.id, c.arrivalTime.Earliest)
 	// Without an access, the token is the caller's own, and the response is not sent.
 	if c.access != nil {
 		text := c.id.EncodeText()

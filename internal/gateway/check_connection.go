@@ -29,19 +29,20 @@ func (c *ConnectionChecker) Check(ctx context.Context, authorization, bootID []s
 	requirement registry.Requirement, storage *tessalyv1.CheckResponse,
 ) (*tessalyv1.CheckResponse, error) {
 	identified, err := c.identifyCaller(authorization, bootID)
-	if err == nil {
-		err = identified.gateway.admitSingleCheck(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return identified.startCheck(tokenString, sendTime, requirement, storage).wait(ctx)
+	arrival, err := identified.gateway.admitSingleCheck(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return identified.startCheck(tokenString, arrival, sendTime, requirement).wait(ctx, storage)
 }
 
-// StartCheck is Check that passes the result to responder instead of waiting for it, and is not paced. The strings and storage must stay
+// StartCheck is Check that passes the result to responder instead of waiting for it, and is not paced. The strings must stay
 // unchanged until then.
 func (c *ConnectionChecker) StartCheck(_ context.Context, authorization, bootID []string, tokenString string, sendTime int64,
-	requirement registry.Requirement, storage *tessalyv1.CheckResponse, responder CheckResponder,
+	requirement registry.Requirement, _ *tessalyv1.CheckResponse, responder CheckResponder,
 ) {
 	identified, err := c.identifyCaller(authorization, bootID)
 	if err != nil {
@@ -49,12 +50,13 @@ func (c *ConnectionChecker) StartCheck(_ context.Context, authorization, bootID 
 		return
 	}
 	identified.gateway.metrics.checkRate.countMessage(1)
-	identified.startCheck(tokenString, sendTime, requirement, storage).respondLater(responder)
+	identified.startCheck(tokenString, identified.gateway.readClocks(), sendTime, requirement).respondLater(responder)
 }
 
 func (c *ConnectionChecker) identifyCaller(authorization, bootID []string) (caller, error) {
 	identified := c.peer
 	identified.readBootID(bootID)
 	err := identified.readAuthorization(authorization)
+	identified.parseAdminToken()
 	return identified, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -19,28 +20,31 @@ var errCheckOverload = grpcserver.PrepareError(apierror.New(tessalyv1.ErrorReaso
 
 // admitChecks precedes the checks of one request or of a stream's message, whose context is ctx. It waits only if that is not
 // a gRPC handler's, and returns false if the checks must be refused.
-func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (isAdmitted bool) {
+func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (arrival freshness.Instant, isAdmitted bool) {
 	g.metrics.checkRate.countMessage(checkCount)
 	getPrincipal := func() string { return connlimit.FromContext(ctx).GetPrincipal() }
 	if age, turnCheckCount, isCall := grpcserver.CountMessage(ctx, checkCount); isCall {
 		message := overload.Message{Age: age, CheckCount: checkCount, TurnCheckCount: turnCheckCount}
-		isAdmitted = g.admission.shedder.Admit(g.options.Clock.Monotonic(), message, getPrincipal)
+		arrival = g.readClocks()
+		isAdmitted = g.admission.shedder.Admit(arrival.Monotonic, message, getPrincipal)
 	} else {
 		isAdmitted = !g.admission.pacer.IsPacing() || g.admission.pacer.Wait(getPrincipal())
+		arrival = g.readClocks()
 	}
 	if !isAdmitted {
 		g.metrics.refusedChecks.Add(float64(checkCount))
 		g.metrics.checks[tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE].Add(float64(checkCount))
 	}
-	return isAdmitted
+	return arrival, isAdmitted
 }
 
 // admitSingleCheck is admitChecks for a request with one check.
-func (g *Gateway) admitSingleCheck(ctx context.Context) error {
-	if g.admitChecks(ctx, 1) {
-		return nil
+func (g *Gateway) admitSingleCheck(ctx context.Context) (arrival freshness.Instant, err error) {
+	arrival, isAdmitted := g.admitChecks(ctx, 1)
+	if !isAdmitted {
+		err = errCheckOverload
 	}
-	return errCheckOverload
+	return arrival, err
 }
 
 // getEncodedRefusals returns the field "results" of a CheckStreamResponse that refuses the largest batch.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
@@ -16,6 +16,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/barrier"
+	"github.com/tessaly/registry/internal/transport/codec"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
@@ -34,90 +35,23 @@ const (
 	maxReusedCount = 1024
 )
 
-type checkService struct {
-	tessalyv1.UnimplementedCheckServiceServer
-	gateway *Gateway
-	// mayDefer is true if the results of Check go directly to the gRPC server, not to a protocol adapter.
-	mayDefer bool
-}
-
-func (s checkService) Check(ctx context.Context, request *tessalyv1.CheckRequest) (*tessalyv1.CheckResponse, error) {
-	started, err := s.startCheck(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	if call := grpcserver.GetCall(ctx); s.mayDefer && call != nil && !started.isDone {
-		started.respondLater((*callResponder)(call))
-		return nil, grpcserver.ErrDeferred
-	}
-	return started.wait(ctx)
-}
-
-// CheckAndConvert is Check for the unary handler of another gRPC service, which must return its results. convert builds that response.
-func (s checkService) CheckAndConvert(ctx context.Context, request *tessalyv1.CheckRequest, convert ResultConverter) (any, error) {
-	started, err := s.startCheck(ctx, request)
-	if err != nil {
-		return convert(nil, err), nil
-	}
-	if call := grpcserver.GetCall(ctx); call != nil && !started.isDone {
-		started.respondLater(convertingResponder{call, convert})
-		return nil, grpcserver.ErrDeferred
-	}
-	return convert(started.wait(ctx)), nil
-}
-
-// ResultConverter returns another protocol's response for the result of a check.
-type ResultConverter = func(*tessalyv1.CheckResponse, error) any
-
-type convertingResponder struct {
-	*grpcserver.Call
-	convert ResultConverter
-}
-
-func (r convertingResponder) Respond(response *tessalyv1.CheckResponse, err error) {
-	r.Call.Respond(r.convert(response, err), nil)
-}
-
-func (s checkService) startCheck(ctx context.Context, request *tessalyv1.CheckRequest) (*singleCheck, error) {
-	origin := grpcserver.GetDerivedValue(ctx, func() *checkOrigin {
-		origin := new(checkOrigin)
-		origin.caller = caller{gateway: s.gateway, lastAuthorization: &origin.lastAuthorization}
-		origin.err = origin.caller.readContext(ctx)
-		return origin
-	})
-	if origin.err != nil {
-		return nil, origin.err
-	}
-	requirement := registry.Requirement{Scope: request.GetScope(), Audience: request.GetAudience()}
-	if err := s.gateway.admitSingleCheck(ctx); err != nil {
-		return nil, err
-	}
-	return origin.caller.startCheck(request.GetToken(), request.GetSendTimeUnixNanos(), requirement, new(tessalyv1.CheckResponse)), nil
-}
-
-// checkOrigin is the credential that consecutive unary checks of a connection present. It holds no decision about a token.
-type checkOrigin struct {
-	caller            caller
-	err               error
-	lastAuthorization atomic.Pointer[certificateAuthorization]
-}
-
-func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServer) error {
+func (s checkService) handleStream(_ any, stream grpc.ServerStream) error {
 	caller, err := s.gateway.identifyGRPCCaller(stream.Context())
 	if err != nil {
 		return err
 	}
 	caller.lastAuthorization = new(atomic.Pointer[certificateAuthorization])
+	caller.parseAdminToken()
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	served := &checkStream{
-		gateway:      s.gateway,
-		caller:       caller,
-		stream:       stream,
-		end:          cancel,
-		charge:       connlimit.GetCharge(ctx),
-		waitingSlots: semaphore.NewWeighted(maxWaitingChecks),
-		call:         grpcserver.GetCall(stream.Context()),
+		gateway:     s.gateway,
+		caller:      *caller,
+		callContext: stream.Context(),
+		stream:      stream,
+		end:         cancel,
+		charge:      connlimit.GetCharge(ctx),
+		call:        grpcserver.GetCall(stream.Context()),
 	}
 	grpcserver.StartReceiving(ctx, func() bool {
 		err := served.receiveBatch(ctx)
@@ -144,19 +78,18 @@ func (s checkService) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 // checkStream serves one CheckStream call. The connection's reader answers what it can at once, without
 // a hand-off, and is released before any wait. What had to wait continues in a posted task.
 type checkStream struct {
-	gateway *Gateway
-	caller  *caller
-	stream  tessalyv1.CheckService_CheckStreamServer
-	call    *grpcserver.Call
-	end     context.CancelCauseFunc
-	charge  *connlimit.Charge
-	// request belongs to receiveBatch, which reuses the lists.
-	request tessalyv1.CheckStreamRequest
+	gateway     *Gateway
+	caller      caller
+	stream      grpc.ServerStream
+	callContext context.Context
+	call        *grpcserver.Call
+	end         context.CancelCauseFunc
+	charge      *connlimit.Charge
 
 	sendMutex sync.Mutex
 	isClosed  bool
 
-	waitingSlots *semaphore.Weighted
+	waitingSlots streamSlots
 	resultMutex  sync.Mutex
 	delayed      tessalyv1.CheckStreamResponse
 	// isSendPosted is true until sendDelayedResults, which owns sending meanwhile, has found delayed empty.
@@ -166,18 +99,57 @@ type checkStream struct {
 
 // checkBatch is one request message and the slots that it holds.
 type checkBatch struct {
-	request   *tessalyv1.CheckStreamRequest
+	stream  *checkStream
+	request tessalyv1.CheckStreamRequest
+	// decoded is request as a target of decoding.
+	decoded   codec.Buffered
 	arrival   freshness.Instant
 	slotCount int64
-	// round is zero unless the batch was parked.
-	round barrier.Round
+	// round is zero unless the batch was parked, during which it holds charged.
+	round   barrier.Round
+	charged *messageCharge
 	// callerDownShard is the DownShard of the check of the caller's admin token.
 	callerDownShard *uint32
+	// resumeTask is resumeAtStream. It stays with the pooled value, so that a batch allocates no closure.
+	resumeTask func()
+}
+
+var checkBatchPool sync.Pool
+
+func (s *checkStream) acquireBatch() *checkBatch {
+	batch, isPooled := checkBatchPool.Get().(*checkBatch)
+	if !isPooled {
+		batch = new(checkBatch)
+		batch.decoded.Message, batch.resumeTask = &batch.request, batch.resumeAtStream
+	}
+	batch.stream = s
+	return batch
+}
+
+// release lets another message overwrite the request's strings. A batch whose checks or decoding may go on is left to the garbage collector.
+func (b *checkBatch) release() {
+	b.stream, b.round, b.charged, b.callerDownShard = nil, barrier.Round{}, nil, nil
+	checkBatchPool.Put(b)
+}
+
+// Resume implements barrier.Waiter.
+func (b *checkBatch) Resume(round barrier.Round) {
+	b.round = round
+	b.stream.call.Post(b.resumeTask)
+}
+
+// resumeAtStream ends the charge, because a step that waits again takes a new one.
+func (b *checkBatch) resumeAtStream() {
+	s := b.stream
+	b.charged.addReferences(-1)
+	if err := s.authorizeBatch(b); err != nil {
+		s.end(err)
+	}
 }
 
 // batchBuffers is the memory that batches reuse. It is pooled, so that an idle stream holds none.
 type batchBuffers struct {
-	check      check
+	tokenAttempt
 	prefetcher batchPrefetcher
 	responses  []tessalyv1.CheckResponse
 	message    tessalyv1.CheckStreamResponse
@@ -194,8 +166,8 @@ type messageCharge struct {
 }
 
 // chargeMessage returns a charge with one reference.
-func (s *checkStream) chargeMessage(request *tessalyv1.CheckStreamRequest) (*messageCharge, error) {
-	byteCount := request.SizeVT()
+func (s *checkStream) chargeMessage(batch *checkBatch) (*messageCharge, error) {
+	byteCount := batch.decoded.GetEncodedSize()
 	if byteCount <= maxUnchargedBatchBytes {
 		return nil, nil //nolint:nilnil // Nil is a valid messageCharge.
 	}
@@ -224,10 +196,11 @@ func truncateForReuse[Element any](list []Element) []Element {
 
 // receiveBatch returns io.EOF once the caller has closed its side and every result is sent.
 func (s *checkStream) receiveBatch(ctx context.Context) error {
-	request := &s.request
-	err := s.stream.RecvMsg(request)
+	batch := s.acquireBatch()
+	request := &batch.request
+	err := s.stream.RecvMsg(&batch.decoded)
 	if errors.Is(err, io.EOF) {
-		return errors.Join(err, s.acquireSlots(ctx, maxWaitingChecks))
+		return errors.Join(err, s.waitingSlots.acquire(ctx, maxWaitingChecks))
 	}
 	if err != nil {
 		return err
@@ -235,24 +208,13 @@ func (s *checkStream) receiveBatch(ctx context.Context) error {
 	if err := validateCheckBatch(request); err != nil {
 		return err
 	}
-	if s.gateway.admitChecks(s.stream.Context(), len(request.GetTokens())) {
-		request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
-		err = s.serveBatch(ctx, request)
-	} else {
-		err = s.refuseBatch(request)
+	var isAdmitted bool
+	if batch.arrival, isAdmitted = s.gateway.admitChecks(s.callContext, len(request.GetTokens())); !isAdmitted {
+		defer batch.release()
+		return s.refuseBatch(request)
 	}
-	*request = tessalyv1.CheckStreamRequest{
-		Tokens: truncateForReuse(request.GetTokens()), Scopes: truncateForReuse(request.GetScopes()), Audiences: truncateForReuse(request.GetAudiences()),
-	}
-	return err
-}
-
-func (s *checkStream) acquireSlots(ctx context.Context, slotCount int64) error {
-	if s.waitingSlots.TryAcquire(slotCount) {
-		return nil
-	}
-	grpcserver.ReleaseReader(ctx)
-	return s.waitingSlots.Acquire(ctx, slotCount)
+	request.SendTimeUnixNanos = s.caller.filterSendTime(request.GetSendTimeUnixNanos())
+	return s.serveBatch(ctx, batch)
 }
 
 func validateCheckBatch(request *tessalyv1.CheckStreamRequest) error {
@@ -281,90 +243,63 @@ func getRequirement(request *tessalyv1.CheckStreamRequest, index int) (requireme
 }
 
 // serveBatch parks the batch at the barrier, and continues in a posted task, so later batches share the round.
-// It then takes the lists out of request, which the caller may reuse.
-func (s *checkStream) serveBatch(ctx context.Context, request *tessalyv1.CheckStreamRequest) error {
-	batch := checkBatch{request: request, arrival: s.gateway.readClocks(), slotCount: int64(max(len(request.GetTokens()), minBatchSlots))}
-	if err := s.acquireSlots(ctx, batch.slotCount); err != nil {
+func (s *checkStream) serveBatch(ctx context.Context, batch *checkBatch) (err error) {
+	checkCount := len(batch.request.GetTokens())
+	batch.slotCount = int64(max(checkCount, minBatchSlots))
+	if err := s.waitingSlots.acquire(ctx, batch.slotCount); err != nil {
 		return err
 	}
-	if s.gateway.prober.mayUseLease(batch.arrival, request.GetSendTimeUnixNanos()) {
+	if s.gateway.prober.mayUseLease(batch.arrival, batch.request.GetSendTimeUnixNanos()) {
 		return s.authorizeBatch(batch)
 	}
-	waiting, charged, err := s.detachBatch(batch)
-	if err != nil {
+	if batch.charged, err = s.chargeMessage(batch); err != nil {
 		// The checks of a caller with a certificate can wait at their shards without the message.
 		return s.authorizeBatch(batch)
 	}
-	resume := func(round barrier.Round) {
-		waiting.round = round
-		s.postStep(charged, func() error { return s.authorizeBatch(waiting) })
-	}
-	if !s.gateway.prober.park(batch.arrival, len(waiting.request.GetTokens()), barrier.WaiterFunc(resume)) {
-		charged.addReferences(-1)
-		return s.authorizeBatch(waiting)
+	if !s.gateway.prober.park(batch.arrival, checkCount, batch) {
+		batch.charged.addReferences(-1)
+		return s.authorizeBatch(batch)
 	}
 	return nil
 }
 
-// detachBatch moves the lists out of the batch's request, and charges the stream for them. A failure changes nothing.
-func (s *checkStream) detachBatch(batch checkBatch) (checkBatch, *messageCharge, error) {
-	request := batch.request
-	charged, err := s.chargeMessage(request)
-	if err != nil {
-		return batch, nil, err
-	}
-	batch.request = &tessalyv1.CheckStreamRequest{
-		FirstCheckId: request.GetFirstCheckId(), SendTimeUnixNanos: request.GetSendTimeUnixNanos(),
-		Tokens: request.GetTokens(), Scopes: request.GetScopes(), Audiences: request.GetAudiences(),
-	}
-	request.Tokens, request.Scopes, request.Audiences = nil, nil, nil
-	return batch, charged, nil
-}
-
-// postStep continues a detached batch. A step that waits again takes a new charge.
-func (s *checkStream) postStep(charged *messageCharge, step func() error) {
-	s.call.Post(func() {
-		charged.addReferences(-1)
-		if err := step(); err != nil {
-			s.end(err)
-		}
-	})
-}
-
 // authorizeBatch authenticates the caller again, since its credential may have been revoked, and starts the checks.
-func (s *checkStream) authorizeBatch(batch checkBatch) error {
-	attempt := tokenAttemptPool.Get().(*tokenAttempt)
-	defer tokenAttemptPool.Put(attempt)
-	access, isDecided, err := attempt.tryAuthorizeChecks(s.caller, batch.arrival, batch.request.GetSendTimeUnixNanos())
+func (s *checkStream) authorizeBatch(batch *checkBatch) error {
+	buffers := batchBuffersPool.Get().(*batchBuffers)
+	defer batchBuffersPool.Put(buffers)
+	access, isDecided, err := buffers.tryAuthorizeChecks(&s.caller, batch.arrival, batch.request.GetSendTimeUnixNanos())
 	if isDecided {
-		return s.startChecks(batch, access, err)
+		return s.startChecks(batch, buffers, access, err)
 	}
-	waiting, charged, err := s.detachBatch(batch)
+	charged, err := s.chargeMessage(batch)
 	if err != nil {
 		return err
 	}
-	attempt.check.submit(func(finished *check) {
-		s.postStep(charged, func() error {
+	buffers.check.submit(func(finished *check) {
+		s.call.Post(func() {
+			charged.addReferences(-1)
+			buffers := batchBuffersPool.Get().(*batchBuffers)
+			defer batchBuffersPool.Put(buffers)
 			access, err := s.caller.authorizeToken(finished)
-			waiting.callerDownShard = finished.response.DownShard
-			return s.startChecks(waiting, access, err)
+			batch.callerDownShard = finished.response.DownShard
+			if err := s.startChecks(batch, buffers, access, err); err != nil {
+				s.end(err)
+			}
 		})
 	})
 	return nil
 }
 
 // startChecks sends the results that are known at once, and keeps one slot for each of the others.
-func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, accessErr error) error {
+func (s *checkStream) startChecks(batch *checkBatch, buffers *batchBuffers, access *registry.Access, accessErr error) error {
 	if accessErr != nil && !errors.Is(accessErr, errNotFresh) {
 		return accessErr
 	}
-	buffers := batchBuffersPool.Get().(*batchBuffers)
-	defer batchBuffersPool.Put(buffers)
 	// The requirement of a waiting check refers to the message.
 	var charged *messageCharge
 	needsCharge := len(batch.request.GetScopes())+len(batch.request.GetAudiences()) > 0
 	defer func() { charged.addReferences(-1) }()
-	request, slotCount := batch.request, batch.slotCount
+	request, slotCount := &batch.request, batch.slotCount
 	tokens, message := request.GetTokens(), &buffers.message
 	buffers.responses = slices.Grow(buffers.responses[:0], len(tokens))[:len(tokens)]
 	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
@@ -380,26 +315,32 @@ func (s *checkStream) startChecks(batch checkBatch, access *registry.Access, acc
 		} else if !buffers.prefetcher.tryNow(&buffers.check, position, tokenString, response) {
 			if needsCharge {
 				var err error
-				if charged, err = s.chargeMessage(request); err != nil {
+				if charged, err = s.chargeMessage(batch); err != nil {
 					return err
 				}
 			}
 			slotCount, needsCharge = slotCount-1, false
-			reference := charged
-			reference.addReferences(1)
-			buffers.check.submit(func(finished *check) {
-				defer reference.addReferences(-1)
-				requirement.Apply(finished.response)
-				s.addDelayedResult(checkID, finished.response)
-			})
+			s.submitCheck(&buffers.check, checkID, requirement, charged)
 			continue
 		}
 		requirement.Apply(response)
 		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
 	}
-	defer s.waitingSlots.Release(slotCount)
-	s.gateway.checkLatency.sampleRequest(batch.arrival.Monotonic, batch.round)
+	defer s.waitingSlots.release(slotCount)
+	if s.gateway.checkLatency.sampleRequest(batch.arrival.Monotonic, batch.round); slotCount == batch.slotCount {
+		batch.release()
+	}
 	return s.send(message)
+}
+
+// submitCheck holds a reference of charged while the check waits.
+func (s *checkStream) submitCheck(attempt *check, checkID uint64, requirement registry.Requirement, charged *messageCharge) {
+	charged.addReferences(1)
+	attempt.submit(func(finished *check) {
+		defer charged.addReferences(-1)
+		requirement.Apply(finished.response)
+		s.addDelayedResult(checkID, finished.response)
+	})
 }
 
 func (s *checkStream) addDelayedResult(checkID uint64, response *tessalyv1.CheckResponse) {
@@ -418,7 +359,7 @@ func (s *checkStream) sendDelayedResults() {
 		if err := s.send(message); err != nil {
 			s.end(err)
 		}
-		s.waitingSlots.Release(int64(len(message.GetResults())))
+		s.waitingSlots.release(int64(len(message.GetResults())))
 		message.CheckIds, message.Results = truncateForReuse(message.GetCheckIds()), truncateForReuse(message.GetResults())
 	}
 }
@@ -446,7 +387,7 @@ func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
 func (s *checkStream) sendCounted(message *tessalyv1.CheckStreamResponse) error {
 	// The holder may be waiting for a window update, which only a reader can receive.
 	if !s.sendMutex.TryLock() {
-		grpcserver.ReleaseReader(s.stream.Context())
+		grpcserver.ReleaseReader(s.callContext)
 		s.sendMutex.Lock()
 	}
 	defer s.sendMutex.Unlock()
@@ -455,7 +396,7 @@ func (s *checkStream) sendCounted(message *tessalyv1.CheckStreamResponse) error 
 	}
 	checkIDs, results := message.GetCheckIds(), message.GetResults()
 	for count := countFittingMessages(results, maxResponseBytes); count < len(results); count = countFittingMessages(results, maxResponseBytes) {
-		if err := s.stream.Send(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs[:count], Results: results[:count]}); err != nil {
+		if err := s.stream.SendMsg(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs[:count], Results: results[:count]}); err != nil {
 			return err
 		}
 		checkIDs, results = checkIDs[count:], results[count:]
@@ -463,5 +404,5 @@ func (s *checkStream) sendCounted(message *tessalyv1.CheckStreamResponse) error 
 	if len(results) < len(message.GetResults()) {
 		message = &tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results}
 	}
-	return s.stream.Send(message)
+	return s.stream.SendMsg(message)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,7 +10,6 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/barrier"
-	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 // CheckResponder is the connection's side of a check that waits without a goroutine.
@@ -18,16 +18,8 @@ type CheckResponder = interface {
 	// its caller may hold a shard's lock.
 	Post(task func())
 	// Respond is called once, by the call that starts the check or by a posted task. The result is valid or invalid unless err is set.
+	// The response and its strings and lists are reused after the call.
 	Respond(response *tessalyv1.CheckResponse, err error)
-}
-
-// callResponder is the CheckResponder of a unary gRPC call.
-type callResponder grpcserver.Call
-
-func (r *callResponder) Post(task func()) { (*grpcserver.Call)(r).Post(task) }
-
-func (r *callResponder) Respond(response *tessalyv1.CheckResponse, err error) {
-	(*grpcserver.Call)(r).Respond(response, err)
 }
 
 // singleCheck serves a protocol that has one check per request: it awaits a round, authorizes the caller, and checks the token.
@@ -39,46 +31,43 @@ type singleCheck struct {
 	arrival     freshness.Instant
 	sendTime    int64
 
-	// isStarted is set once the request has passed the barrier, where it has awaited round.
-	isStarted bool
-	round     barrier.Round
+	// storage receives the result. Nil selects the attempt's own response.
+	storage *tessalyv1.CheckResponse
+	// round is zero unless the request was parked.
+	round barrier.Round
 	// responder is that of respondLater.
 	responder CheckResponder
 	// resumeTask is resumeAtResponder. It stays with the pooled value, so that a check allocates no closure.
 	resumeTask func()
 
-	// attempt is the present step. It is the check of the token once isAuthorized is true.
-	attempt      tokenAttempt
+	// attempt is the present step, or nil before the barrier: memory that has waited for a round is no longer in the processor's
+	// cache. It is the check of the token once isAuthorized is true.
+	attempt      *tokenAttempt
 	isAuthorized bool
 
-	// response is the storage for the result until isDone is true. Then it is valid or invalid, or err is set.
+	// Once isDone is true, response is valid or invalid, or err is set.
+	isDone   bool
 	response *tessalyv1.CheckResponse
 	err      error
-	isDone   bool
 }
 
-// singleCheckPool holds values that have only a storage, which no response shares.
 var singleCheckPool = sync.Pool{New: func() any { return new(singleCheck) }}
 
-// startCheck does what needs no wait. One call of wait or respondLater must follow. Unless the check has to wait, its response
-// is storage.
-func (c *caller) startCheck(tokenString string, sendTime int64, requirement registry.Requirement, storage *tessalyv1.CheckResponse) *singleCheck {
+// startCheck validates the request. One call of wait or respondLater must follow.
+func (c *caller) startCheck(tokenString string, arrival freshness.Instant, sendTime int64, requirement registry.Requirement) *singleCheck {
 	s := singleCheckPool.Get().(*singleCheck)
 	if s.err = requirement.Validate(); s.err != nil {
 		s.isDone = true
 		return s
 	}
-	s.caller, s.tokenString, s.requirement, s.response = *c, tokenString, requirement, storage
-	s.sendTime, s.arrival = c.filterSendTime(sendTime), c.gateway.readClocks()
-	if c.gateway.prober.mayUseLease(s.arrival, s.sendTime) {
-		s.authorizeCaller()
-	}
+	s.caller, s.tokenString, s.requirement = *c, tokenString, requirement
+	s.sendTime, s.arrival = c.filterSendTime(sendTime), arrival
 	return s
 }
 
 // authorizeCaller is the first step after the barrier.
 func (s *singleCheck) authorizeCaller() {
-	s.isStarted = true
+	s.attempt = tokenAttemptPool.Get().(*tokenAttempt)
 	if access, isDecided, err := s.attempt.tryAuthorizeChecks(&s.caller, s.arrival, s.sendTime); isDecided {
 		s.checkToken(access, err)
 	}
@@ -92,7 +81,7 @@ func (s *singleCheck) checkToken(access *registry.Access, err error) {
 	}
 	s.isAuthorized = true
 	s.attempt.check.begin(s.caller.gateway, access, s.arrival, s.sendTime)
-	if s.attempt.check.tryNow(s.tokenString, s.response) {
+	if s.attempt.check.tryNow(s.tokenString, cmp.Or(s.storage, &s.attempt.response)) {
 		s.finishStep(&s.attempt.check)
 	}
 }
@@ -118,24 +107,24 @@ func (s *singleCheck) fail(err error) {
 	s.err, s.isDone = err, true
 }
 
-// takeResult ends the use of s.
-func (s *singleCheck) takeResult() (response *tessalyv1.CheckResponse, err error) {
-	if err = s.err; err == nil {
-		response = s.response
-	}
-	if s.isStarted {
+func (s *singleCheck) sampleLatency() {
+	if s.attempt != nil {
 		s.caller.gateway.checkLatency.sampleRequest(s.arrival.Monotonic, s.round)
 	}
-	storage := s.attempt.check.storage
-	storage.Detach()
-	*s = singleCheck{resumeTask: s.resumeTask}
-	s.attempt.check.storage = storage
-	singleCheckPool.Put(s)
-	return response, err
 }
 
-func (s *singleCheck) wait(ctx context.Context) (*tessalyv1.CheckResponse, error) {
-	if !s.isDone && !s.isStarted {
+// release ends the use of s, and of a response that shares the attempt's storage.
+func (s *singleCheck) release() {
+	if s.attempt != nil {
+		tokenAttemptPool.Put(s.attempt)
+	}
+	*s = singleCheck{resumeTask: s.resumeTask}
+	singleCheckPool.Put(s)
+}
+
+// wait returns the result, which is storage unless the check had to wait at its shard.
+func (s *singleCheck) wait(ctx context.Context, storage *tessalyv1.CheckResponse) (*tessalyv1.CheckResponse, error) {
+	if s.storage = storage; !s.isDone {
 		var err error
 		if s.round, err = s.caller.gateway.awaitRound(ctx, s.arrival, s.sendTime); err != nil {
 			s.fail(err)
@@ -150,19 +139,25 @@ func (s *singleCheck) wait(ctx context.Context) (*tessalyv1.CheckResponse, error
 			s.finishStep(finished)
 		}
 	}
-	return s.takeResult()
+	defer s.release()
+	if s.sampleLatency(); s.err != nil {
+		return nil, s.err
+	}
+	// The result outlasts the attempt, and keeps the part of its storage that it uses.
+	s.attempt.check.storage.Detach()
+	return s.response, nil
 }
 
 // respondLater ends the check without blocking. Each wait ends within freshness.QueryTimeout.
 func (s *singleCheck) respondLater(responder CheckResponder) {
-	if s.responder = responder; s.isDone || s.isStarted {
+	if s.responder = responder; s.isDone {
 		s.respondOrSubmit()
 		return
 	}
 	if s.resumeTask == nil {
 		s.resumeTask = s.resumeAtResponder
 	}
-	if !s.caller.gateway.prober.park(s.arrival, 1, s) {
+	if rounds := &s.caller.gateway.prober; rounds.mayUseLease(s.arrival, s.sendTime) || !rounds.park(s.arrival, 1, s) {
 		s.resumeAtResponder()
 	}
 }
@@ -181,7 +176,9 @@ func (s *singleCheck) resumeAtResponder() {
 func (s *singleCheck) respondOrSubmit() {
 	responder := s.responder
 	if s.isDone {
-		responder.Respond(s.takeResult())
+		s.sampleLatency()
+		responder.Respond(s.response, s.err)
+		s.release()
 		return
 	}
 	s.attempt.check.submit(func(finished *check) {

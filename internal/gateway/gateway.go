@@ -131,7 +131,7 @@ func New(options Options) *Gateway {
 
 // RegisterServices registers the check, registry and restore services, health and reflection.
 func (g *Gateway) RegisterServices(server reflection.GRPCServer) {
-	tessalyv1.RegisterCheckServiceServer(server, checkService{gateway: g, mayDefer: true})
+	checkService{gateway: g}.register(server)
 	tessalyv1.RegisterRegistryServiceServer(server, registryService{gateway: g})
 	tessalyv1.RegisterRestoreServiceServer(server, restoreService{gateway: g})
 	healthpb.RegisterHealthServer(server, g.health)

@@ -45,11 +45,10 @@ func TestLostUseIsUnknown(t *testing.T) {
 		},
 		"full buffer": func(f *fixture, id token.ID) {
 			other := f.generateID(time.Hour)
-			other[token.IDSize-1] = id[token.IDSize-1]
 			for range maxStripeLength {
-				f.recordUse(other)
+				f.tracker.RecordAt(&Cursor{remainingCount: 1}, &other, f.now.UnixNano())
 			}
-			f.recordUse(id)
+			f.tracker.RecordAt(&Cursor{remainingCount: 1}, &id, f.now.UnixNano())
 			f.advanceTime(time.Second)
 		},
 		"crash of the gateway": func(f *fixture, id token.ID) {
@@ -214,4 +213,14 @@ func TestFileOfVersion1KeepsItsStartAndItsUses(t *testing.T) {
 
 func TestStoreOfFormatLevel5CountsWithItsStartSecond(t *testing.T) {
 	require.Equal(t, time.Unix(7, 0), findTrackingStart([]*nodepb.ShardUses{{StartSecond: 7}, {StartSecond: 3, StartTime: 2e9}}, 2))
+}
+
+func TestOneBusyTokenFillsNoBuffer(t *testing.T) {
+	tracker, cursor, id := NewTracker(TrackerOptions{}), new(Cursor), token.ID{}
+	for range 2 * maxStripeLength {
+		tracker.RecordAt(cursor, &id, 1)
+	}
+	for index := range tracker.stripes {
+		require.False(t, tracker.stripes[index].hasDropped, "index=%d", index)
+	}
 }

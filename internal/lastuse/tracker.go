@@ -73,6 +73,8 @@ type stripe struct {
 	uses       []recordedUse
 	// collectedUses belongs to Run, which swaps it with uses.
 	collectedUses []recordedUse
+	// The padding keeps two stripes out of one cache line.
+	_ [64]byte
 }
 
 // NewTracker returns a tracker that reports nothing until Run.
@@ -80,9 +82,20 @@ func NewTracker(options TrackerOptions) *Tracker {
 	return &Tracker{options: options, filter: make([]uint32, filterLength), completeTimes: map[uint32]int64{}}
 }
 
-// Record notes a use of the token at useTime, in Unix nanoseconds. It only appends to a buffer.
-func (t *Tracker) Record(id *token.ID, useTime int64) {
-	selected := &t.stripes[id[token.IDSize-1]%stripeCount]
+// Cursor selects the stripe for RecordAt. The zero value is ready. A cursor that stays with one processor keeps its stripe in that
+// processor's cache, and no token, however busy, has a stripe of its own to fill.
+type Cursor struct{ stripeIndex, remainingCount uint8 }
+
+// Record is RecordAt for a rare use.
+func (t *Tracker) Record(id *token.ID, useTime int64) { t.RecordAt(new(Cursor), id, useTime) }
+
+// RecordAt notes a use of the token at useTime, in Unix nanoseconds. It only appends to a buffer.
+func (t *Tracker) RecordAt(cursor *Cursor, id *token.ID, useTime int64) {
+	if cursor.remainingCount == 0 {
+		cursor.stripeIndex = uint8(rand.Uint32N(stripeCount))
+	}
+	cursor.remainingCount--
+	selected := &t.stripes[cursor.stripeIndex]
 	selected.mutex.Lock()
 	if len(selected.uses) < maxStripeLength {
 		selected.uses = append(selected.uses, recordedUse{*id, uint32(useTime / int64(time.Second))})

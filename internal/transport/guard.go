@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -78,7 +79,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			g.recognizeConnection(ctx)
-			receive, err := g.admitCall(ctx, guarded.ServiceName, limitDecoding(receive, maxSize, connlimit.GetCharge(ctx)), maxAnonymousRequestBytes)
+			receive, err := g.admitCall(ctx, guarded.ServiceName, limitOnlyMessage(receive, maxSize, connlimit.GetCharge(ctx)), maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -93,7 +94,7 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			g.recognizeConnection(stream.Context())
-			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, limitDecoding(stream.RecvMsg, maxSize, nil), maxAnonymousUnreadBytes)
+			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, (&limitedReceiver{source: stream.RecvMsg, limited: codec.Limited{MaxSize: maxSize}}).receive, maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
 			}
@@ -133,24 +134,46 @@ func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiv
 	}
 }
 
-// limitDecoding adds each decoded message to charge, which is nil for a stream: that holds one message at a time.
-func limitDecoding(receive receiveFunc, maxSize int, charge *connlimit.Charge) receiveFunc {
-	// The calls of the result never overlap.
-	limited := &codec.Limited{MaxSize: maxSize}
-	if charge != nil {
-		limited.Charge = charge
-	}
-	return func(message any) error {
-		limited.Message = message.(proto.Message)
-		defer func() { limited.Message = nil }()
-		if err := receive(limited); err != nil || limited.Err == nil {
+// limitedReceiver decodes the requests of one call through a codec.Limited. A stream has no charge, because it holds one message at a time.
+type limitedReceiver struct {
+	source  receiveFunc
+	limited codec.Limited
+	// receiveAndRelease stays with a pooled value, so that a unary call allocates no closure.
+	receiveAndRelease receiveFunc
+}
+
+var limitedReceiverPool sync.Pool
+
+// limitOnlyMessage returns a function that may be called once, and adds the decoded message to charge, which may be nil.
+func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge) receiveFunc {
+	r, isPooled := limitedReceiverPool.Get().(*limitedReceiver)
+	if !isPooled {
+		created := new(limitedReceiver)
+		r, created.receiveAndRelease = created, func(message any) error {
+			err := created.receive(message)
+			created.source, created.limited = nil, codec.Limited{}
+			limitedReceiverPool.Put(created)
 			return err
 		}
-		if status.Code(limited.Err) == codes.ResourceExhausted {
-			return limited.Err
-		}
-		return status.Errorf(codes.InvalidArgument, "decode request: %v", limited.Err)
 	}
+	if r.source, r.limited.MaxSize = source, maxSize; charge != nil {
+		r.limited.Charge = charge
+	}
+	return r.receiveAndRelease
+}
+
+// receive must not be called concurrently.
+func (r *limitedReceiver) receive(message any) error {
+	limited := &r.limited
+	limited.Message = message.(proto.Message)
+	defer func() { limited.Message = nil }()
+	if err := r.source(limited); err != nil || limited.Err == nil {
+		return err
+	}
+	if status.Code(limited.Err) == codes.ResourceExhausted {
+		return limited.Err
+	}
+	return status.Errorf(codes.InvalidArgument, "decode request: %v", limited.Err)
 }
 
 // limitWait leaves a late receive running. The handler's return ends it.

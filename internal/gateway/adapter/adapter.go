@@ -56,7 +56,7 @@ type ConnectionChecker interface {
 type CheckResponder = interface {
 	// Post runs task later on the goroutine that serves the connection. It never blocks.
 	Post(task func())
-	// Respond must be called once, by StartCheck or by a posted task.
+	// Respond must be called once, by StartCheck or by a posted task. checked and its strings and lists are reused after the call.
 	Respond(checked *tessalyv1.CheckResponse, err error)
 }
 

@@ -30,12 +30,47 @@ var insufficientScopeDocument = []byte(`{"error":"insufficient_scope"}`)
 // identityHeaders are set on every allowed request, even if empty, so that they replace an end user's.
 var identityHeaders = [...]string{"Tessaly-Account", "Tessaly-Account-Uid", "Tessaly-Scopes", "Tessaly-Audiences", "Tessaly-Token-Id"}
 
-// listIdentityValues returns the value of each of identityHeaders.
-func listIdentityValues(checked *tessalyv1.CheckResponse) [len(identityHeaders)]string {
-	return [...]string{
-		checked.GetAccount(), string(appendUID(make([]byte, 0, 16), checked.GetAccountUid())),
-		strings.Join(checked.GetScopes(), " "), strings.Join(checked.GetAudiences(), " "), checked.GetTokenId(),
+// appendIdentityValue appends the value of identityHeaders[index].
+func appendIdentityValue(text []byte, checked *tessalyv1.CheckResponse, index int) []byte {
+	switch index {
+	case 0:
+		return append(text, checked.GetAccount()...)
+	case 1:
+		return appendUID(text, checked.GetAccountUid())
+	case 2:
+		return appendJoined(text, checked.GetScopes())
+	case 3:
+		return appendJoined(text, checked.GetAudiences())
+	default:
+		return append(text, checked.GetTokenId()...)
 	}
+}
+
+func appendJoined(text []byte, list []string) []byte {
+	for index, element := range list {
+		if index > 0 {
+			text = append(text, ' ')
+		}
+		text = append(text, element...)
+	}
+	return text
+}
+
+// listIdentityValues returns the value of each of identityHeaders. They share one allocation, and outlast checked.
+func listIdentityValues(checked *tessalyv1.CheckResponse) (values [len(identityHeaders)]string) {
+	// This buffer stays on the stack unless an identity is unusually long.
+	const typicalSize = 512
+	text := make([]byte, 0, typicalSize)
+	var offsets [len(values) + 1]int
+	for index := range values {
+		text = appendIdentityValue(text, checked, index)
+		offsets[index+1] = len(text)
+	}
+	joined := string(text)
+	for index := range values {
+		values[index] = joined[offsets[index]:offsets[index+1]]
+	}
+	return values
 }
 
 // refuseIdentityAlias fails for another spelling of one of identityHeaders, such as Tessaly_Account. A proxy does not

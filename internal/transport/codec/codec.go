@@ -96,6 +96,8 @@ func DecodeMessage(data []byte, value any) error {
 	case *Limited:
 		message.Err = message.decode(data)
 		return nil
+	case *Buffered:
+		return message.decode(data)
 	// The strings of a check share one copy of the message, so that a scope or a further token costs no allocation.
 	case *tessalyv1.CheckRequest:
 		message.Reset()

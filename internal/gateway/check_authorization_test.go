@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/gateway/barrier"
+	"github.com/tessaly/registry/internal/gateway/index"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// checkFixture is a gateway whose only shard has one voter, which the test plays.
+type checkFixture struct {
+	*Gateway
+	t     testing.TB
+	shard *shard
+	link  *freshness.Link
+	admin caller
+	// lastSequence is that of the last row.
+	lastSequence uint64
+}
+
+const fixtureAdminAccount = "admins/checker"
+
+func newCheckFixture(t testing.TB) *checkFixture {
+	g := buildGateway()
+	g.metrics.denials.logger = slog.New(slog.DiscardHandler)
+	f := &checkFixture{Gateway: g, t: t, shard: g.getShards()[0], link: g.prober.links.Open(1)}
+	require.NoError(t, g.options.Topology.Update(&nodepb.Topology{Version: 1, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{}}}))
+	require.NoError(t, f.shard.install(index.New(1), 1, freshness.Position{}, 0))
+	t.Cleanup(f.shard.unloadLocked)
+	require.True(t, f.shard.holder.Subscribe(1))
+	f.admin = caller{gateway: g, adminToken: f.issueToken(fixtureAdminAccount, "tessaly:check")}
+	f.admin.parseAdminToken()
+	return f
+}
+
+func (f *checkFixture) commitRow(key []byte, row interface{ MarshalVT() ([]byte, error) }) {
+	value, err := row.MarshalVT()
+	require.NoError(f.t, err)
+	change := new(index.Change)
+	require.NoError(f.t, change.DecodeMutation(&logentry.Mutation{Key: key, Value: value}))
+	f.lastSequence++
+	require.True(f.t, f.shard.holder.Receive(freshness.Update[*index.Change]{
+		After: f.lastSequence - 1, Through: f.lastSequence, Released: freshness.Position{Sequence: f.lastSequence},
+		Changes: []freshness.SequencedChange[*index.Change]{{Sequence: f.lastSequence, Change: change}},
+	}))
+}
+
+func (f *checkFixture) putAccount(account string, scopes ...string) {
+	f.commitRow(logentry.NameKey(logentry.KindAccount, account), &logentry.AccountRow{Uid: 1, Scopes: scopes, CreatedSequence: 1})
+}
+
+func (f *checkFixture) issueToken(account string, scopes ...string) (secret string) {
+	f.putAccount(account, scopes...)
+	secret, id := token.Generate(token.SlotOf(account), token.ExpiryAt(time.Now().Add(24*time.Hour)))
+	f.commitRow(logentry.TokenKey(logentry.KindToken, account, 1, id), &logentry.TokenRow{Scopes: scopes, CreatedSequence: f.lastSequence + 1})
+	return secret
+}
+
+// completeRound answers a round that was sent at sendTime.
+func (f *checkFixture) completeRound(sendTime time.Duration) {
+	probe := f.shard.holder.CreateProbe()
+	require.True(f.t, f.link.StartRound(sendTime))
+	require.True(f.t, f.link.ReceiveResponse(nil, func() bool {
+		f.shard.holder.ReceiveProbeReply(f.link, freshness.ProbeReply[*index.Change]{
+			Holder: probe.Holder, Number: probe.Number, Voters: []uint64{1}, LastTerm: 1, LastSequence: f.lastSequence, After: f.lastSequence,
+		})
+		return true
+	}))
+	f.prober.barrier.ObserveProgress(barrier.Progress{AllShardsTime: sendTime, AnyShardTime: sendTime})
+}
+
+// authorize returns "allowed", "undecided" or the reason of the refusal.
+func (f *checkFixture) authorize(presented caller, arrival time.Duration) string {
+	switch _, isDecided, err := new(tokenAttempt).tryAuthorizeChecks(&presented, freshness.Instant{Monotonic: arrival, Wall: f.options.Clock.UnixNano()}, 0); {
+	case !isDecided:
+		return "undecided"
+	case err != nil:
+		return apierror.ReasonOf(err).String()
+	default:
+		return "allowed"
+	}
+}
+
+func TestAdminTokenCheckCoversOnlyTheArrivalsBeforeItsRound(t *testing.T) {
+	const unauthenticated, denied = "ERROR_REASON_UNAUTHENTICATED", "ERROR_REASON_PERMISSION_DENIED"
+	for name, test := range map[string]struct {
+		withdraw func(*checkFixture)
+		expected string
+	}{
+		"revocation": {func(f *checkFixture) {
+			f.commitRow(logentry.IDKey(logentry.KindTokenRevocation, f.admin.adminTokenID), &logentry.RevocationRow{Sequence: f.lastSequence + 1})
+		}, unauthenticated},
+		"lost scope": {func(f *checkFixture) { f.putAccount(fixtureAdminAccount, "other") }, denied},
+		"expiry":     {func(f *checkFixture) { f.options.Clock.SetOffset(48 * time.Hour) }, unauthenticated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCheckFixture(t)
+			f.completeRound(100)
+			require.Equal(t, "allowed", f.authorize(f.admin, 10))
+			test.withdraw(f)
+			require.Equal(t, "allowed", f.authorize(f.admin, 99), "the check is not repeated")
+			require.Equal(t, "undecided", f.authorize(f.admin, 100), "equal readings prove no order")
+			f.completeRound(200)
+			for range 2 {
+				require.Equal(t, test.expected, f.authorize(f.admin, 100))
+			}
+		})
+	}
+}
+
+func TestAdminTokenCheckTakesNoProofFromTheBarrier(t *testing.T) {
+	f := newCheckFixture(t)
+	f.completeRound(100)
+	// Another shard's voters have answered this round.
+	f.prober.barrier.ObserveProgress(barrier.Progress{AllShardsTime: 200, AnyShardTime: 200})
+	require.Equal(t, "allowed", f.authorize(f.admin, 99))
+	require.Equal(t, "undecided", f.authorize(f.admin, 150))
+}
+
+func TestAdminTokenCheckIsSharedWithNoOtherCredential(t *testing.T) {
+	f := newCheckFixture(t)
+	wide := caller{gateway: f.Gateway, adminToken: f.issueToken("admins/writer", "tessaly:check", "tessaly:write")}
+	wide.parseAdminToken()
+	f.completeRound(100)
+	require.Equal(t, "allowed", f.authorize(wide, 10))
+	wide.isCheckOnly = true
+	require.Equal(t, "ERROR_REASON_PERMISSION_DENIED", f.authorize(wide, 10))
+
+	require.Equal(t, "allowed", f.authorize(f.admin, 10))
+	other := caller{gateway: f.Gateway}
+	for range 4 * accessCacheSize {
+		other.adminToken, _ = token.Generate(f.admin.adminTokenID.Slot(), f.admin.adminTokenID.Expiry())
+		other.parseAdminToken()
+		require.Equal(t, "ERROR_REASON_UNAUTHENTICATED", f.authorize(other, 10))
+	}
+}
+
+// inlineResponder passes each result to a function.
+type inlineResponder func(*tessalyv1.CheckResponse, error)
+
+func (inlineResponder) Post(task func()) { task() }
+
+func (r inlineResponder) Respond(response *tessalyv1.CheckResponse, err error) { r(response, err) }
+
+func TestSingleCheckAllocatesNothing(t *testing.T) {
+	f := newCheckFixture(t)
+	secret := f.issueToken("payments/ledger", "read", "write")
+	arrival := f.readClocks()
+	f.completeRound(arrival.Monotonic + 1)
+	checkCount, validCount := 0, 0
+	var responder CheckResponder = inlineResponder(func(response *tessalyv1.CheckResponse, _ error) {
+		if response.GetAccount() == "payments/ledger" && response.GetRequirementMet() {
+			validCount++
+		}
+	})
+	// The race detector makes a pool drop some values, and the list of uses grows now and then.
+	leastCount := 1.0
+	for range 100 {
+		leastCount = min(leastCount, testing.AllocsPerRun(1, func() {
+			checkCount++
+			f.admin.startCheck(secret, arrival, 0, registry.Requirement{Scope: "read"}).respondLater(responder)
+		}))
+	}
+	require.Zero(t, leastCount)
+	require.Equal(t, checkCount, validCount)
+}
+
+func TestResultOfABlockingCheckOutlastsLaterChecks(t *testing.T) {
+	f := newCheckFixture(t)
+	first, second := f.issueToken("payments/first", "read"), f.issueToken("payments/other", "write")
+	arrival := f.readClocks()
+	f.completeRound(arrival.Monotonic + 1)
+	for range 100 {
+		response, err := f.admin.startCheck(first, arrival, 0, registry.Requirement{}).wait(t.Context(), new(tessalyv1.CheckResponse))
+		require.NoError(t, err)
+		f.admin.startCheck(second, arrival, 0, registry.Requirement{}).respondLater(inlineResponder(func(*tessalyv1.CheckResponse, error) {}))
+		require.Equal(t, []any{"payments/first", []string{"read"}}, []any{response.GetAccount(), response.GetScopes()})
+	}
+}
