@@ -98,9 +98,7 @@ func TestConsoleRevokesThePrincipalThatItNames(t *testing.T) {
 	c.runBrowserScenario("console_revocation.mjs", map[string]func(){
 		"stop-vault": func() { require.NoError(t, c.KillNodes(c.listVaultNodes()...)) },
 		"start-vault": func() {
-			for _, name := range c.listVaultNodes() {
-				require.NoError(t, c.StartNode(name))
-			}
+			c.startNodes(c.listVaultNodes()...)
 			c.waitForCompleteHistory(time.Now())
 		},
 	}, "CONSOLE_URL="+c.runner.startConsole(), "THIEF="+thief, "MISTYPED_PRINCIPAL="+mistypePrincipal(thief))

@@ -23,8 +23,8 @@ func (c *restoreCluster) restartWithIndexFiles(manifestCount int) {
 		require.NoError(c.t, err)
 		loaded.ManifestsPerIndexFile = manifestCount
 		require.NoError(c.t, config.Write(path, loaded))
-		require.NoError(c.t, c.StartNode(name))
 	}
+	c.startNodes(c.listVaultNodes()...)
 }
 
 func (c *restoreCluster) listVaultObjects(name, pattern string) []string {
