@@ -31,7 +31,7 @@ const (
 	// maxEntryBytes leaves room for the earlier entries of a proposal.
 	maxEntryBytes = multiraft.MaxProposalSize - 2*targetProposalBytes
 	// The leaders of a cluster cache rowCacheBytes of rows, and each at most a minCacheDivisor-th of that.
-	rowCacheBytes   = 24 << 20
+	rowCacheBytes   = 48 << 20
 	minCacheDivisor = 12
 )
 
@@ -61,7 +61,8 @@ type leader struct {
 	// position is that of the last accepted proposal. overlay holds the entries between the applied state and it.
 	position *logentry.Position
 	overlay  overlay.Overlay
-	buffer   []byte
+	// buffer is the memory for the next pending proposal's data.
+	buffer []byte
 	// view contains the entries through appliedSequence, which overlay lacks. It is opened on demand, and kept
 	// until the applier advances, because the first read of a view costs more than the later ones.
 	view            *statedb.View
@@ -83,9 +84,9 @@ type leader struct {
 // pendingProposal is a proposal under construction.
 type pendingProposal struct {
 	position *logentry.Position
-	entries  [][]byte
-	// decoded has the same entries.
-	decoded   []*logentry.Entry
+	entries  []*logentry.Entry
+	// data is the encoded proposal, and byteCount the size of its entries.
+	data      []byte
 	byteCount int
 	jobs      []*job
 	// takenCount includes the jobs that failed.
@@ -305,17 +306,20 @@ func (l *leader) evaluateTask(proposal *pendingProposal, task *Task, quota regis
 	if uncertainty := max(environment.ClockUncertainty, environment.MaxClockLead); uncertainty > logentry.MaxCommitTimeUncertainty {
 		entry.CommitTimeUncertainty = int64(uncertainty)
 	}
-	encoded := logentry.Encode(entry)
-	if len(encoded) > maxEntryBytes {
+	size := logentry.ComputeEncodedSize(entry)
+	if size > maxEntryBytes {
 		return registry.Outcome{}, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
-			"request produces entry_bytes=%d, expected at most %d", len(encoded), maxEntryBytes)
+			"request produces entry_bytes=%d, expected at most %d", size, maxEntryBytes)
 	}
+	if len(proposal.entries) == 0 {
+		proposal.data = encodeVersioned(l.buffer, proposalFormatVersion, &storepb.Proposal{Term: l.term, FirstSequence: entry.GetSequence()})
+	}
+	data, encoded := appendProposalEntry(proposal.data, entry, size)
 	position, err := proposal.position.Advance(entry, encoded)
 	if err != nil {
 		return registry.Outcome{}, err
 	}
-	proposal.position, proposal.entries, proposal.byteCount = position, append(proposal.entries, encoded), proposal.byteCount+len(encoded)
-	proposal.decoded = append(proposal.decoded, entry)
+	proposal.position, proposal.entries, proposal.data, proposal.byteCount = position, append(proposal.entries, entry), data, proposal.byteCount+size
 	l.index.recordEntry(entry)
 	if l.sweepSchedule.recordEntry(entry); l.sweepSchedule.isOwed() {
 		wakeup.Signal(l.handedOver)
@@ -343,11 +347,6 @@ func (l *leader) propose(proposal *pendingProposal) bool {
 	if len(proposal.entries) == 0 {
 		return false
 	}
-	l.buffer = encodeVersioned(l.buffer, proposalFormatVersion, &storepb.Proposal{
-		Term:          l.term,
-		FirstSequence: l.position.GetSequence() + 1,
-		Entries:       proposal.entries,
-	})
 	jobs, shard, sequence := proposal.jobs, l.replica.shard, proposal.position.GetSequence()
 	rounds, increment := l.replica.store.rounds, min(len(jobs), 1)
 	rounds.addUnreleased(increment)
@@ -359,16 +358,21 @@ func (l *leader) propose(proposal *pendingProposal) bool {
 		}
 		finishJobs(jobs, convertProposalError(shard, err))
 	})
-	index, err := l.replica.raft.QueueProposal(l.term, l.buffer)
-	if cap(l.buffer) > 2*targetProposalBytes {
-		l.buffer = nil
+	// A probe or the commit can overtake the return of QueueProposal.
+	l.replica.decoded.addProposal(decodedProposal{
+		previous: l.position, position: proposal.position, term: l.term, entries: proposal.entries, byteCount: len(proposal.data),
+	})
+	index, err := l.replica.raft.QueueProposal(l.term, proposal.data)
+	if cap(proposal.data) <= 2*targetProposalBytes {
+		l.buffer = proposal.data
 	}
 	if err != nil {
+		l.replica.decoded.removeProposal(l.position.GetSequence())
 		l.publisher.Unwatch(err)
 		l.overlay.DiscardAfter(l.position.GetSequence())
 		return false
 	}
-	l.publisher.Stream(proposal.decoded, proposal.position)
+	l.publisher.Stream(proposal.entries, proposal.position)
 	l.offerCommits(jobs, index, sequence)
 	l.position = proposal.position
 	return true

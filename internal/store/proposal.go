@@ -3,6 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/store/storepb"
@@ -10,6 +13,9 @@ import (
 
 // proposalFormatVersion is the first byte of every Raft entry that a shard leader proposes.
 const proposalFormatVersion = 1
+
+// proposalEntriesField is the number of storepb.Proposal.entries.
+const proposalEntriesField = 3
 
 // errTermMismatch reports a proposal that entered the log in another term than the one that evaluated it.
 var errTermMismatch = errors.New("proposal was evaluated in another term")
@@ -21,6 +27,14 @@ func decodeProposal(data []byte) (*storepb.Proposal, error) {
 		return nil, fmt.Errorf("decode proposal: %w", err)
 	}
 	return proposal, nil
+}
+
+// appendProposalEntry adds an entry with the given logentry.ComputeEncodedSize to the data of a proposal. encoded aliases the result.
+func appendProposalEntry(data []byte, entry *logentry.Entry, size int) (extended, encoded []byte) {
+	data = protowire.AppendVarint(protowire.AppendTag(data, proposalEntriesField, protowire.BytesType), uint64(size))
+	extended = slices.Grow(data, size)[:len(data)+size]
+	logentry.EncodeInto(extended[len(data):], entry)
+	return extended, extended[len(data):]
 }
 
 // followProposal returns the entries of a proposal that committed in term, and the position after them.

@@ -31,6 +31,7 @@ type replica struct {
 	// published is the state after the latest Publish, or nil. It counts only while it is ahead of committed.
 	published atomic.Pointer[storepb.AppliedState]
 	applier   *applier
+	decoded   proposalCache
 	// logTail follows committed.
 	logTail *follow.LogTail
 	// leader is set while this store leads the shard and has applied the inherited log.
@@ -75,7 +76,7 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	}
 	r.proposals.reset(state.GetIndex() + 1)
 	r.committed.Store(state)
-	r.logTail = follow.NewLogTail(followProposal)
+	r.logTail = follow.NewLogTail(r.decoded.followProposal)
 	r.logTail.Reset(state.GetIndex(), state.GetPosition())
 	r.applier = startApplier(store, shard, state)
 	return r, nil
@@ -102,13 +103,18 @@ func (r *replica) Apply(raftEntries []multiraft.Entry, raftState multiraft.Appli
 		if err != nil {
 			return fmt.Errorf("apply: shard=%d index=%d: %w", r.shard, raftEntry.Index, err)
 		}
-		entries = append(entries, accepted...)
+		if entries == nil {
+			entries = slices.Clip(accepted)
+		} else {
+			entries = append(entries, accepted...)
+		}
 		if position := r.committed.Load().GetPosition(); raftEntry.Configuration != nil {
 			r.logTail.Reset(raftEntry.Index, position)
 		} else {
 			r.logTail.Commit(raftEntry.Index, raftEntry.Term, accepted, position)
 		}
 	}
+	r.decoded.removeCommitted(raftState.Term, r.committed.Load().GetPosition().GetSequence())
 	state, err := r.buildAppliedState(raftState, r.committed.Load().GetPosition())
 	if err != nil {
 		return err
@@ -128,7 +134,7 @@ func (r *replica) commitEntry(raftEntry multiraft.Entry) ([]*logentry.Entry, err
 		return nil, nil
 	}
 	running := r.leader.Load()
-	entries, position, err := followProposal(previous.GetPosition(), raftEntry.Term, raftEntry.Data)
+	entries, position, err := r.decoded.followProposal(previous.GetPosition(), raftEntry.Term, raftEntry.Data)
 	switch {
 	case err == nil:
 		next.Position, r.acceptedTerm = position, raftEntry.Term
@@ -181,7 +187,7 @@ func (r *replica) Publish(raftEntries []multiraft.Entry) error {
 		var entries []*logentry.Entry
 		if len(raftEntry.Data) > 0 {
 			var err error
-			if entries, position, err = followProposal(position, raftEntry.Term, raftEntry.Data); err != nil {
+			if entries, position, err = r.decoded.followProposal(position, raftEntry.Term, raftEntry.Data); err != nil {
 				return nil //nolint:nilerr // Apply decides what becomes of this entry.
 			}
 		}

@@ -23,12 +23,20 @@ var ErrChainMismatch = errors.New("entry does not extend the hash chain")
 // Encode returns FormatVersion followed by the entry's protobuf form. The hash chain covers exactly
 // these bytes, so they are stored and forwarded unchanged, never encoded again.
 func Encode(entry *Entry) []byte {
-	encoded := make([]byte, 1+entry.SizeVT())
+	encoded := make([]byte, ComputeEncodedSize(entry))
+	EncodeInto(encoded, entry)
+	return encoded
+}
+
+// ComputeEncodedSize returns the length of the result of Encode.
+func ComputeEncodedSize(entry *Entry) int { return 1 + entry.SizeVT() }
+
+// EncodeInto is Encode into a buffer whose length is ComputeEncodedSize.
+func EncodeInto(encoded []byte, entry *Entry) {
 	encoded[0] = FormatVersion
 	if _, err := entry.MarshalToSizedBufferVT(encoded[1:]); err != nil {
 		panic(fmt.Sprintf("encode entry: sequence=%d: %v", entry.GetSequence(), err))
 	}
-	return encoded
 }
 
 // Decode parses an encoded entry. The result's strings and byte slices alias encoded.
@@ -36,8 +44,8 @@ func Decode(encoded []byte) (*Entry, error) {
 	if len(encoded) == 0 || encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("decode entry: version=%v, expected %d", encoded[:min(len(encoded), 1)], FormatVersion)
 	}
-	entry := new(Entry)
-	if err := entry.UnmarshalVTUnsafe(encoded[1:]); err != nil {
+	entry, err := unmarshalEntry(encoded[1:])
+	if err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
 	for index, mutation := range entry.GetMutations() {
@@ -64,8 +72,12 @@ func (p *Position) Advance(entry *Entry, encoded []byte) (*Position, error) {
 			ErrChainMismatch, entry.GetSequence(), entry.GetCommitTime(), entry.GetPreviousHash(),
 			p.GetSequence(), p.GetCommitTime(), p.GetHash())
 	}
-	hash := sha256.Sum256(encoded)
-	return &Position{Sequence: entry.GetSequence(), CommitTime: entry.GetCommitTime(), Hash: hash[:]}, nil
+	next := new(struct {
+		Position
+		hash [sha256.Size]byte
+	})
+	next.Sequence, next.CommitTime, next.hash, next.Hash = entry.GetSequence(), entry.GetCommitTime(), sha256.Sum256(encoded), next.hash[:]
+	return &next.Position, nil
 }
 
 // ShortenHash returns the first 64 bits of an entry's hash, which tell two histories apart. It returns zero for no hash.
