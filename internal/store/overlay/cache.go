@@ -78,9 +78,10 @@ func (c *rowCache) setRow(key, value []byte, isFound bool) {
 	*slot, c.end = c.end, c.end+recordSize
 }
 
-// applyMutation keeps a row that is not shared out of the cache, so that a bulk write of tokens evicts few accounts.
-func (c *rowCache) applyMutation(applied *logentry.Mutation) {
-	if key := applied.GetKey(); isShared(key) {
+// applyMutation keeps a bulk write's tokens out of the cache, so that it evicts few accounts. A token that was written by itself
+// is the likeliest to be updated, rotated or revoked.
+func (c *rowCache) applyMutation(applied *logentry.Mutation, isBulk bool) {
+	if key := applied.GetKey(); isShared(key) || !isBulk && isCacheable(key) {
 		c.setRow(key, applied.GetValue(), applied.GetType() == logentry.MutationType_MUTATION_TYPE_PUT)
 	} else if isCacheable(key) {
 		if _, _, isCached := c.getRow(key); isCached {

@@ -15,9 +15,15 @@ const (
 	minShrunkRowCount = 8192
 )
 
+// requestFilterDivisor gives a bucket of request rows 14 bits per row at the standard load, at which 1% of the absent ones are read.
+const requestFilterDivisor = 4
+
+// maxCachedMutationCount is the size of the largest entry whose token rows are cached.
+const maxCachedMutationCount = 8
+
 // Overlay holds consecutive in-flight entries. The zero value is empty. It is not safe for concurrent use.
 type Overlay struct {
-	// CacheBytes is the size of the applied rows that readers cache. It must not change after NewReader.
+	// CacheBytes is the size of the applied rows that readers cache. The filters take half as much. It must not change after NewReader.
 	CacheBytes int
 
 	entries   []sizedEntry
@@ -71,7 +77,7 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 			if o.rows[string(mutation.GetKey())] == mutation {
 				delete(o.rows, string(mutation.GetKey()))
 			}
-			o.updateCache(mutation)
+			o.updateCache(mutation, len(o.entries[0].entry.GetMutations()) > maxCachedMutationCount)
 		}
 		o.byteCount -= o.entries[0].byteCount
 		o.entries[0] = sizedEntry{}
@@ -83,12 +89,12 @@ func (o *Overlay) RemoveApplied(sequence uint64) {
 	}
 }
 
-func (o *Overlay) updateCache(applied *logentry.Mutation) {
+func (o *Overlay) updateCache(applied *logentry.Mutation, isBulk bool) {
 	key := applied.GetKey()
 	if o.cache != nil {
-		o.cache.applyMutation(applied)
+		o.cache.applyMutation(applied, isBulk)
 	}
-	if filter, _ := o.filters.selectFilter(key); filter != nil {
+	if filter := o.filters.selectFilter(key); filter != nil {
 		filter.addRow(key)
 	}
 }
@@ -109,7 +115,7 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 // range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
 func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
 	if o.cache == nil {
-		o.cache, o.filters = newRowCache(o.CacheBytes), new(absenceFilters)
+		o.cache, o.filters = newRowCache(o.CacheBytes), &absenceFilters{requestFilterBytes: o.CacheBytes / requestFilterDivisor}
 	}
 	return reader{base, o}
 }
@@ -123,8 +129,8 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	if row, isInFlight := r.overlay.rows[string(key)]; isInFlight {
 		return row.GetValue(), row.GetType() == logentry.MutationType_MUTATION_TYPE_PUT, nil
 	}
-	if filter, start := r.overlay.filters.selectFilter(key); filter != nil {
-		if isAbsent, err := filter.excludes(r.Reader, key, start); isAbsent || err != nil {
+	if filter := r.overlay.filters.selectFilter(key); filter != nil {
+		if isAbsent, err := filter.excludes(r.Reader, key); isAbsent || err != nil {
 			return nil, false, err
 		}
 	}

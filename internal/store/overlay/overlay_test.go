@@ -109,14 +109,15 @@ func (r *countingReader) Get(key []byte) ([]byte, bool, error) {
 }
 
 // Each write reads its absent request row and is applied at once. Then it or a random earlier write is retried.
-func TestRequestRowsAreFoundAcrossFilterRebuilds(t *testing.T) {
+func TestRequestRowsAreFoundWhileTheFilterFills(t *testing.T) {
 	const writeCount, inheritedCount = 20_000, 2000
 	for name, scenario := range map[string]struct {
 		selectOrder      func(index int) uint64
 		maxFirstGetCount int
 	}{
-		"IDs in time order": {func(index int) uint64 { return uint64(index) }, writeCount / 10},
-		"random IDs":        {func(int) uint64 { return rand.Uint64() }, writeCount},
+		"IDs in time order": {func(index int) uint64 { return uint64(index) }, writeCount / 20},
+		"random IDs":        {func(int) uint64 { return rand.Uint64() }, writeCount / 20},
+		"both kinds":        {func(index int) uint64 { return [...]uint64{rand.Uint64() >> 1, 1<<63 + uint64(index)}[index%2] }, writeCount / 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			base := &countingReader{Rows: registrytest.Rows{}}
@@ -152,11 +153,47 @@ func TestRequestRowsAreFoundAcrossFilterRebuilds(t *testing.T) {
 	}
 }
 
+// A new leader has more request rows than one scan adds, and generated IDs follow all of them.
+func TestFilterCoversLaterRequestIDsAtOnce(t *testing.T) {
+	const inheritedCount = 5000
+	base := &countingReader{Rows: registrytest.Rows{}}
+	for order := range uint64(inheritedCount) {
+		base.Rows[string(buildRequestKey(1, order))] = nil
+	}
+	var inFlight overlay.Overlay
+	reader := inFlight.NewReader(base)
+	for order := range uint64(2 * inheritedCount) {
+		_, found, err := reader.Get(buildRequestKey(1, (order+inheritedCount)%(2*inheritedCount)))
+		require.NoError(t, err)
+		require.Equal(t, order >= inheritedCount, found)
+		if order == inheritedCount-1 {
+			require.Less(t, base.getCount, inheritedCount/100)
+		}
+	}
+}
+
+func TestOnlyTokensOfSmallEntriesAreCachedWhenWritten(t *testing.T) {
+	for tokenCount, expectedGetCount := range map[int]int{2: 0, 100: 1} {
+		base, inFlight := &countingReader{Rows: registrytest.Rows{}}, overlay.Overlay{CacheBytes: 64 << 10}
+		reader, entry := inFlight.NewReader(base), &logentry.Entry{Sequence: 1}
+		var key []byte
+		for index := range tokenCount {
+			key = logentry.NameKey(logentry.KindTokenMarker, fmt.Sprint(index))
+			entry.Mutations, base.Rows[string(key)] = append(entry.Mutations, &logentry.Mutation{Key: key, Value: key}), key
+		}
+		inFlight.Add(entry, 1)
+		inFlight.RemoveApplied(1)
+		value, _, err := reader.Get(key)
+		require.NoError(t, err)
+		require.Equal(t, key, value)
+		require.Equal(t, expectedGetCount, base.getCount)
+	}
+}
+
 func buildTombstoneKey(number uint16) []byte {
 	return logentry.IDKey(logentry.KindTokenRevocation, token.Digest{byte(number >> 8), byte(number)}.ID())
 }
 
-// The rows outgrow the filter, whose rebuilds then cover only the first of them.
 func TestRevocationsAreFoundAndFewOnesSaveReads(t *testing.T) {
 	const rowCount, sparseRowCount = 6000, 100
 	for _, buildKey := range []func(uint16) []byte{
