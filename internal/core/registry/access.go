@@ -47,7 +47,9 @@ type Access struct {
 	credentialExpireTime int64
 	isOperator           bool
 	coversAll            [permissionCount]bool
-	prefixes             [permissionCount][]string
+	// A permission's first prefix needs no allocation. It is empty if there is none.
+	firstPrefixes [permissionCount]string
+	laterPrefixes [permissionCount][]string
 }
 
 // NewAccess returns the access of a principal. An operator has every permission on every name.
@@ -59,11 +61,20 @@ func NewAccess(principal *nodepb.Principal) Access {
 		case !ok:
 		case prefix == "":
 			access.coversAll[permission] = true
+		case access.firstPrefixes[permission] == "":
+			access.firstPrefixes[permission] = prefix
 		default:
-			access.prefixes[permission] = append(access.prefixes[permission], prefix)
+			access.laterPrefixes[permission] = append(access.laterPrefixes[permission], prefix)
 		}
 	}
 	return access
+}
+
+func (a *Access) listPrefixes(permission Permission) []string {
+	if a.firstPrefixes[permission] == "" {
+		return nil
+	}
+	return append([]string{a.firstPrefixes[permission]}, a.laterPrefixes[permission]...)
 }
 
 // GetPrincipalName returns the name of the principal.
@@ -79,7 +90,7 @@ func (a *Access) AllowsAll(permission Permission) bool {
 
 // AllowsAny reports whether the permission covers at least one name.
 func (a *Access) AllowsAny(permission Permission) bool {
-	return a.AllowsAll(permission) || len(a.prefixes[permission]) > 0
+	return a.AllowsAll(permission) || a.firstPrefixes[permission] != ""
 }
 
 // AllowsOnly reports whether the principal has no other permission.
@@ -94,8 +105,8 @@ func (a *Access) AllowsOnly(permission Permission) bool {
 
 // Allows reports whether the permission covers the account name.
 func (a *Access) Allows(permission Permission, name string) bool {
-	return a.AllowsAll(permission) ||
-		slices.ContainsFunc(a.prefixes[permission], func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	isPrefix := func(prefix string) bool { return prefix != "" && strings.HasPrefix(name, prefix) }
+	return a.AllowsAll(permission) || isPrefix(a.firstPrefixes[permission]) || slices.ContainsFunc(a.laterPrefixes[permission], isPrefix)
 }
 
 // Require returns a PERMISSION_DENIED error unless the permission covers the account name.
@@ -136,7 +147,7 @@ func (a *Access) requireForToken(permission Permission, name string) error {
 func (a *Access) restrictRange(permission Permission, names NameRange) []NameRange {
 	prefixes := []string{""}
 	if !a.AllowsAll(permission) {
-		prefixes = slices.Sorted(slices.Values(a.prefixes[permission]))
+		prefixes = slices.Sorted(slices.Values(a.listPrefixes(permission)))
 	}
 	var parts []NameRange
 	var covering string

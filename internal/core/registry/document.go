@@ -24,6 +24,8 @@ const (
 
 	// minCompressedDocumentSize is the size below which a format's overhead exceeds its savings.
 	minCompressedDocumentSize = 64
+	// maxEncodingOverheadBytes exceeds what a format adds to an incompressible document.
+	maxEncodingOverheadBytes = 1 << 10
 	// maxDeflatedDocumentSize is the size from which zstd is used. Its 256 KiB hash table is not in the CPU cache
 	// of a server, where loading it costs twice as much as compressing 12 KB. Stateless DEFLATE has a table of
 	// 16 KiB, and needs up to 10% more space. See journal/write-path-cost.md.
@@ -63,6 +65,8 @@ func CompressDocument(document []byte) []byte {
 		buffer, _ := documentBuffers.Get().(*bytes.Buffer)
 		defer documentBuffers.Put(buffer)
 		buffer.Reset()
+		// An encoder that outgrew the buffer would reallocate it several times.
+		buffer.Grow(len(document) + maxEncodingOverheadBytes)
 		if encodeDocument(buffer, document); buffer.Len() < len(document) {
 			return bytes.Clone(buffer.Bytes())
 		}

@@ -75,7 +75,7 @@ func (e *evaluator) listRevokerPrefixes(id token.ID, marker *logentry.TokenMarke
 	if marker != nil && (!e.getRow(logentry.IDKey(logentry.KindTokenRevocation, id), &earlier) || len(earlier.GetRevokerPrefixes()) == 0) {
 		return nil
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.GetRevokerPrefixes(), e.access.prefixes[PermissionRevoke]))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.GetRevokerPrefixes(), e.access.listPrefixes(PermissionRevoke)))))
 }
 
 // findUnauthorizedRevocation returns the sequence of a never-issued ID's revocation if none of its principals could have revoked a token

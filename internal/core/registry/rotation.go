@@ -59,7 +59,7 @@ func BuildRotationReader(principal *nodepb.Principal) (*nodepb.Principal, error)
 	if access.AllowsAll(PermissionWrite) && access.AllowsAll(PermissionRevoke) {
 		reader.Scopes = append(reader.Scopes, PermissionRead.String())
 	}
-	for _, prefix := range slices.Concat(access.prefixes[PermissionWrite], access.prefixes[PermissionRevoke]) {
+	for _, prefix := range slices.Concat(access.listPrefixes(PermissionWrite), access.listPrefixes(PermissionRevoke)) {
 		if access.Allows(PermissionWrite, prefix) && access.Allows(PermissionRevoke, prefix) {
 			reader.Scopes = append(reader.Scopes, PermissionRead.String()+":"+prefix)
 		}

@@ -51,7 +51,7 @@ func (e *evaluator) revokeWildcardID(id token.ID) (effect, error) {
 	}
 	var prefixes []string
 	if !e.access.AllowsAll(PermissionRevoke) {
-		prefixes = e.access.prefixes[PermissionRevoke]
+		prefixes = e.access.listPrefixes(PermissionRevoke)
 	}
 	// Another principal's repeat is written too, so that the history has each revoker.
 	key, earlier, revokerHash := logentry.IDKey(logentry.KindTokenRevocation, id), new(logentry.RevocationRow), xxhash.Sum64String(e.access.principalName)
