@@ -168,7 +168,7 @@ Under the first and third conditions, the store also does not campaign.
 |---|---|
 | The median of its last 7 fsyncs is above 10 ms and four times another voter's | After 1 s |
 | One fsync takes over 400 ms and four times another voter's latency | At once, or else steps down |
-| Most other voters have found 5 of its last 25 reports late | After 400 ms |
+| Most other voters have found 5 of its last 25 reports late | After 400 ms at a delay of 200 ms, and [up to 3.2 s](bug-brief-delay-moves-leaders.md) at a smaller one |
 | It has been unable to take a write for 300 ms, and another voter does not lag | 100 ms later |
 
 After late reports, balancing gives the store no leader for 3 s to 1 minute. A store *lags* while a committed entry has waited

@@ -33,7 +33,8 @@ type transfer struct {
 // that another store accepts. Otherwise it is at most one, to a store that leads at least two fewer shards,
 // so that each transfer makes the counts more even and an even cluster has none. That one is never of a
 // shard whose writes it would stall for a lease, as it would just after a zone has failed, or whose snapshot it would restart.
-func planTransfers(view *clusterView, led []multiraft.Status, shards map[uint32]ShardState, shedAll bool) []transfer {
+// All stores plan from the same counts, so the target's includes the transfers of the stores that precede selfID.
+func planTransfers(view *clusterView, selfID uint64, led []multiraft.Status, shards map[uint32]ShardState, shedAll bool) []transfer {
 	counts := map[uint64]int{}
 	for storeID, store := range view.stores {
 		counts[storeID] = store.leaderCount
@@ -50,11 +51,26 @@ func planTransfers(view *clusterView, led []multiraft.Status, shards map[uint32]
 			counts[targetID]++
 			transfers = append(transfers, transfer{status.Group, targetID})
 		case !shards[status.Group].IsTransferCheap || slices.ContainsFunc(status.Followers, isCopying):
-		case len(led)-counts[targetID] >= 2 && (transfers == nil || counts[targetID] < counts[transfers[0].targetID]):
+		case len(led)-counts[targetID]-countPrecedingSources(view, selfID, len(led), targetID) < 2:
+		case transfers == nil || counts[targetID] < counts[transfers[0].targetID]:
 			transfers = []transfer{{status.Group, targetID}}
 		}
 	}
 	return transfers
+}
+
+// countPrecedingSources counts the other stores that lead a shard with a replica on targetID, and lead more shards than
+// ledCount, or as many with a lower ID than selfID.
+func countPrecedingSources(view *clusterView, selfID uint64, ledCount int, targetID uint64) (sourceCount int) {
+	for storeID, store := range view.stores {
+		precedes := store.leaderCount > ledCount || store.leaderCount == ledCount && storeID < selfID
+		if storeID != selfID && precedes && slices.ContainsFunc(store.ledShardGroups, func(group uint32) bool {
+			return int(group) < len(view.groups) && slices.Contains(view.groups[group].StoreIds, targetID)
+		}) {
+			sourceCount++
+		}
+	}
+	return sourceCount
 }
 
 // selectSuccessor returns the follower that can take over and leads the fewest shards, or zero.
@@ -91,7 +107,7 @@ func (m *Manager) balanceLeaders(_ context.Context, view *clusterView) error {
 	led := m.listLedReplicas()
 	m.transferBackoff.excludeFailedTargets(view, led, now)
 	var errs []error
-	for _, planned := range planTransfers(view, led, shards, shedAll) {
+	for _, planned := range planTransfers(view, options.Self.StoreId, led, shards, shedAll) {
 		replica := options.Host.Replica(planned.group)
 		if replica == nil {
 			continue

@@ -221,27 +221,27 @@ func TestPlanTransfers(t *testing.T) {
 	}
 	view := buildSettledView(buildTopology(t, 12, 1, 1, 1), nil)
 	shards := map[uint32]ShardState{}
-	require.Empty(t, planTransfers(view, buildLed(6), shards, false), "every transfer would wait for a lease")
-	require.Len(t, planTransfers(view, buildLed(2), shards, true), 2, "a store that must give up its leaders does so all the same")
+	require.Empty(t, planTransfers(view, 101, buildLed(6), shards, false), "every transfer would wait for a lease")
+	require.Len(t, planTransfers(view, 101, buildLed(2), shards, true), 2, "a store that must give up its leaders does so all the same")
 	for group := range uint32(7) {
 		shards[group] = ShardState{IsTransferCheap: true}
 	}
-	require.Empty(t, planTransfers(view, buildLed(5), shards, false), "a difference of one")
-	require.Equal(t, []transfer{{1, 201}}, planTransfers(view, buildLed(6), shards, false))
-	require.Equal(t, []transfer{{1, 201}, {2, 301}}, planTransfers(view, buildLed(2), shards, true))
+	require.Empty(t, planTransfers(view, 101, buildLed(5), shards, false), "a difference of one")
+	require.Equal(t, []transfer{{1, 201}}, planTransfers(view, 101, buildLed(6), shards, false))
+	require.Equal(t, []transfer{{1, 201}, {2, 301}}, planTransfers(view, 101, buildLed(2), shards, true))
 
 	led := buildLed(6)
 	for index := range led {
 		led[index].Followers[0].IsSilent = true
 	}
-	require.Equal(t, []transfer{{1, 301}}, planTransfers(view, led, shards, false), "the other store has just failed")
+	require.Equal(t, []transfer{{1, 301}}, planTransfers(view, 101, led, shards, false), "the other store has just failed")
 
 	led = buildLed(6)
 	led[0].Followers[1].CaughtUp = false
 	view.stores[201] = storeView{stable: true}
-	require.Equal(t, []transfer{{2, 301}}, planTransfers(view, led, shards, false))
+	require.Equal(t, []transfer{{2, 301}}, planTransfers(view, 101, led, shards, false))
 	view.stores[301] = storeView{acceptsLeaders: true}
-	require.Empty(t, planTransfers(view, led, shards, true), "one store refuses leaders, and the other has only just returned")
+	require.Empty(t, planTransfers(view, 101, led, shards, true), "one store refuses leaders, and the other has only just returned")
 }
 
 func TestFailedTransfersBackOffUntilOneSucceeds(t *testing.T) {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -39,11 +40,14 @@ func (leaders modelLeaders) applyTransfers(current *nodepb.Topology, storeIDs []
 		led[leaders[group]], shards[group] = append(led[leaders[group]], status), ShardState{IsTransferCheap: true}
 	}
 	for storeID, store := range view.stores {
-		store.leaderCount = len(led[storeID])
+		store.leaderCount, store.ledShardGroups = len(led[storeID]), nil
+		for _, status := range led[storeID] {
+			store.ledShardGroups = append(store.ledShardGroups, status.Group)
+		}
 		view.stores[storeID] = store
 	}
 	for _, storeID := range storeIDs {
-		for _, planned := range planTransfers(view, led[storeID], shards, shedAll) {
+		for _, planned := range planTransfers(view, storeID, led[storeID], shards, shedAll) {
 			leaders[planned.group] = planned.targetID
 			transferCount++
 		}
@@ -74,8 +78,25 @@ func TestLeadersReturnWithOneTransferEachAfterAHandover(t *testing.T) {
 	leaders.balance(t, current)
 	handoverCount := leaders.applyTransfers(current, []uint64{101}, true)
 	require.Positive(t, handoverCount)
-	transferCount := leaders.balance(t, current)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.LessOrEqual(t, transferCount, handoverCount, "transfers after the handovers")
-	})
+	require.LessOrEqual(t, leaders.balance(t, current), handoverCount, "transfers after the handovers")
+}
+
+func TestRandomLeadersBalanceUntilNoTransferMakesThemMoreEven(t *testing.T) {
+	current, err := PlanCluster("test", buildUpgradedNodes(3, 3, 3), 24, 2)
+	require.NoError(t, err)
+	for seed := range uint64(200) {
+		random, leaders, counts := rand.New(rand.NewPCG(seed, 0)), modelLeaders{}, map[uint64]int{}
+		for index, shard := range current.Shards {
+			leaders[uint32(index+1)] = shard.StoreIds[random.IntN(len(shard.StoreIds))]
+		}
+		leaders.balance(t, current)
+		for _, leaderID := range leaders {
+			counts[leaderID]++
+		}
+		for group, leaderID := range leaders {
+			for _, storeID := range current.Shards[group-1].StoreIds {
+				require.Less(t, counts[leaderID]-counts[storeID], 2, "seed=%d group=%d leader_counts=%v", seed, group, counts)
+			}
+		}
+	}
 }

@@ -46,8 +46,9 @@ type storeView struct {
 	// unstableFor is how long the store has failed without becoming stable. It, stalledFor and isCrashLooping are set only to plan moves.
 	unstableFor, stalledFor time.Duration
 	isCrashLooping          bool
-	// leaderCount excludes the metadata group.
-	leaderCount int
+	// leaderCount is the length of ledShardGroups, which excludes the metadata group.
+	leaderCount    int
+	ledShardGroups []uint32
 	// hasTopology means that the store has reported with the view's topology version, to which unsettledGroups refers.
 	hasTopology     bool
 	unsettledGroups []uint32
@@ -71,23 +72,24 @@ func newClusterView(current *nodepb.Topology, probed map[string]peers.Peer, now,
 			store.acceptsLeaders, store.lowOnSpace = peer.Report.AcceptsLeaders, peer.Report.LowOnSpace
 			store.outOfSpace, store.diskStalled = peer.Report.OutOfSpace, peer.Report.DiskStalled
 			store.hasTopology, store.unsettledGroups = peer.Report.TopologyVersion == current.Version, peer.Report.UnsettledGroups
-			store.leaderCount = view.addLedGroups(peer.Report)
+			store.ledShardGroups = view.addLedGroups(peer.Report)
+			store.leaderCount = len(store.ledShardGroups)
 		}
 		view.stores[node.StoreId] = store
 	}
 	return view
 }
 
-func (v *clusterView) addLedGroups(report *nodepb.ProbeResponse) (shardCount int) {
+func (v *clusterView) addLedGroups(report *nodepb.ProbeResponse) (shardGroups []uint32) {
 	for _, led := range report.LedGroups {
 		if led.Group != MetadataGroup {
-			shardCount++
+			shardGroups = append(shardGroups, led.Group)
 		}
 		if report.TopologyVersion == v.topology.Version && led.AppliedIndex >= v.leaders[led.Group].GetAppliedIndex() {
 			v.leaders[led.Group] = led
 		}
 	}
-	return shardCount
+	return shardGroups
 }
 
 // hasSettled reports whether the store, which must be in the group's placement, has durably recorded that it votes and that no

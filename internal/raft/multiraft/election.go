@@ -14,6 +14,9 @@ const (
 	// and fsyncs also seem slow while they wait for a CPU, so that delay is the longer one.
 	slowLinksDelayTicks = 2 * electionTicks
 	slowDiskDelayTicks  = 5 * electionTicks
+	// A tick counts toward slowLinksDelayTicks by the share of the election timeout that the links' delay takes, and at least
+	// 1/maxSlowLinksSlowdown. So a delay that is brief and small moves no leader.
+	maxSlowLinksSlowdown = 8
 	// blockedDelayTicks lets a Blocker recover that only waited for a CPU.
 	blockedDelayTicks = electionTicks / 2
 	// blockedLaggingTicks is how long a store counts as lagging after it has given up a blocked leadership.
@@ -53,6 +56,8 @@ type elector struct {
 	yieldTicks int
 	// ineligibleTicks is how long this leader has had a reason to hand over.
 	ineligibleTicks int64
+	// ineligibleLinkDelay is the sum of the bounded link delays of those ticks.
+	ineligibleLinkDelay time.Duration
 	// handoverTick is this leader's latest attempt to do so, or zero.
 	handoverTick int64
 	// leaderReport is the last health report that counted as a heartbeat.
@@ -69,7 +74,7 @@ func (e *elector) observeLeadership(leadership Leadership) {
 	clear(e.responseTicks)
 	clear(e.lagMeters)
 	e.followedCommitIndex.Store(0)
-	e.changeTick, e.ineligibleTicks, e.handoverTick = e.tickCount, 0, 0
+	e.changeTick, e.ineligibleTicks, e.ineligibleLinkDelay, e.handoverTick = e.tickCount, 0, 0, 0
 	// A leader has been found or lost, or an election has begun, which a further campaign would interrupt.
 	e.silentTicks, e.campaignTicks, e.yieldTicks = 0, 0, 0
 	if leadership.LeaderID != 0 {
@@ -195,17 +200,11 @@ func (e *elector) considerHandover() {
 	blocker, isBlocker := r.machine.(Blocker)
 	isBlocked := isBlocker && blocker.IsBlocked()
 	if e.isFitToLead() && !isBlocked {
-		e.ineligibleTicks, e.handoverTick = 0, 0
+		e.ineligibleTicks, e.ineligibleLinkDelay, e.handoverTick = 0, 0, 0
 		return
 	}
-	e.ineligibleTicks++
-	isStalled, delayTicks := r.host.isStalled(health), int64(slowDiskDelayTicks)
-	if isBlocked {
-		delayTicks = blockedDelayTicks
-	} else if health.hasSlowLinks {
-		delayTicks = slowLinksDelayTicks
-	}
-	if health.canLead && !isStalled && e.ineligibleTicks < delayTicks || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
+	isDue, isStalled := e.countIneligibleTick(health, isBlocked, r.host.options.ElectionTimeout), r.host.isStalled(health)
+	if health.canLead && !isStalled && !isDue || e.handoverTick != 0 && e.tickCount-e.handoverTick < handoverRetryTicks {
 		return
 	}
 	successorID := e.chooseSuccessor(health, isBlocked)
@@ -225,6 +224,20 @@ func (e *elector) considerHandover() {
 	}
 	e.handoverTick = e.tickCount
 	r.node.TransferLeader(successorID)
+}
+
+// countIneligibleTick reports whether this leader's reason to hand over has lasted long enough.
+func (e *elector) countIneligibleTick(health *storeHealth, isBlocked bool, electionTimeout time.Duration) bool {
+	e.ineligibleTicks++
+	e.ineligibleLinkDelay += min(max(health.linkDelay, electionTimeout/maxSlowLinksSlowdown), electionTimeout)
+	switch {
+	case isBlocked:
+		return e.ineligibleTicks >= blockedDelayTicks
+	case health.hasSlowLinks:
+		return e.ineligibleLinkDelay >= slowLinksDelayTicks*electionTimeout
+	default:
+		return e.ineligibleTicks >= slowDiskDelayTicks
+	}
 }
 
 // chooseSuccessor returns zero if no transfer would help: a group whose every quorum needs this

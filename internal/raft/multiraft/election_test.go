@@ -56,3 +56,16 @@ func TestOutrankedCandidateStartsNoElectionWithTheGrantsOfOthers(t *testing.T) {
 		require.Equal(t, isOutranked, replica.node.BasicStatus().GetTerm() == replica.hardState.Term)
 	}
 }
+
+func TestHandoverForSlowLinksIsLaterTheSmallerTheirDelay(t *testing.T) {
+	for delay, expectedTicks := range map[time.Duration]int{
+		time.Second: 20, 200 * time.Millisecond: 20, 100 * time.Millisecond: 40, 24 * time.Millisecond: 160, 0: 160,
+	} {
+		var leader elector
+		tickCount := 1
+		for !leader.countIneligibleTick(&storeHealth{hasSlowLinks: true, linkDelay: delay}, false, DefaultElectionTimeout) {
+			tickCount++
+		}
+		require.Equal(t, expectedTicks, tickCount, "link_delay=%s", delay)
+	}
+}

@@ -32,6 +32,8 @@ type storeHealth struct {
 	// hasSlowLinks is set while most of the store's peers find its reports late. Heartbeats are pipelined, so Raft alone would
 	// keep a leader whose every grant and commit takes too long. isOnProbation also covers some time afterwards.
 	hasSlowLinks, isOnProbation bool
+	// linkDelay is the mean delay of the peers that find this store late. It is set only in the store's own health.
+	linkDelay time.Duration
 
 	// The remaining fields are set in a peer's report. linkRoundTrip is zero until it has been measured.
 	receiveTime   time.Time
@@ -80,6 +82,7 @@ func (h *Host) measureHealth() {
 	}
 	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
 	var reportCount, lateCount, probationCount int
+	var delaySum time.Duration
 	for _, storeID := range h.listPeerVoters() {
 		p := h.getPeer(storeID)
 		p.wasConnected.Store(p.incomingStreamCount.Load() > 0)
@@ -87,6 +90,7 @@ func (h *Host) measureHealth() {
 			reportCount++
 			if report.isReceiverLate {
 				lateCount++
+				delaySum += p.probation.Delay
 			}
 			if report.isReceiverOnProbation {
 				probationCount++
@@ -95,6 +99,7 @@ func (h *Host) measureHealth() {
 	}
 	// One slow link blames neither of its ends.
 	health.hasSlowLinks, health.isOnProbation = 2*lateCount > reportCount, 2*probationCount > reportCount
+	health.linkDelay = delaySum / time.Duration(max(lateCount, 1))
 	if previous := h.health.Swap(health); h.isStalled(previous) != h.isStalled(health) {
 		h.logger.Warn("raft log disk state changed", "stalled", h.isStalled(health), "sync_latency", health.syncLatency)
 	}
