@@ -1,15 +1,16 @@
-# A recreated parent gives its child a scope of a kept write
+# A recreated parent gave its child a scope of a kept write
 
-This bug is open. It is also in 61c3ceb4.
+**Found by** a model-run test. The bug is also in 61c3ceb4.
 
-**Found by** a model-run test.
+**How it showed.** A token named a scope that its account lacked at the target time. Its parent, which named no scope, was then deleted. A write after the fence added the scope to the account.
+The job kept that write and recreated the parent, so the token got a scope that it had neither at the target time nor before the job's steps. The report did not name the token.
 
-**How it shows.** A token names a scope that its account lacks at the target time. Its parent, which does not name that scope, is then deleted. A write after the fence adds the scope to the account.
-The job keeps that write and recreates the parent, so the token gets a scope that it had neither at the target time nor before the job's steps. The report does not name the token.
+**Cause.** `recreateToken` checked the withdrawn scopes of the recreated row only. A descendant whose row still exists has no step.
 
-**Cause.** `recreateToken` checks the withdrawn scopes of the recreated row only. A descendant whose row still exists has no step.
+**Fix.** A descendant of a token that names scopes has only some of those, so that check already covered it. For a token that names none, the step now carries the account's scopes at the target time, if the account was written
+between the token's issuance and that time. The token stays deleted if a kept write has added another scope, and the report lists it. [The rule and its alternatives](restore-gains-no-access.md) has the design.
 
-**Why it is open.** The vault could add the descendants' withdrawn scopes to the parent's step, so that the parent stays deleted. That needs a scan of the account's unchanged tokens while the steps are computed, which is not a small change.
-Until then, revoke such a token. A restore never undoes a revocation.
+**Tests.** `TestRecreatedParentGivesItsChildNoScopeOfAKeptWrite` failed before the fix, and `TestAddedScopeKeepsNoTokenDeletedThatCannotHaveAChildWithIt` is its control. On three stores and three vault copies, the child now stays `UNKNOWN`,
+and without the write it returns without the scope.
 
-**Test.** `TestRecreatedParentGivesItsChildNoScopeOfAKeptWrite` is expected to fail.
+**Cost.** The rule is conservative: such a token stays deleted even if it has no descendant. A second restore brings it back. Its step is longer by the account's scopes, on the wire only. This was not timed.

@@ -807,11 +807,13 @@ func (*RestoreStep_RestoreToken) isRestoreStep_Action() {}
 // TokenRemoval removes a token that did not exist at the target time, with its document. It is required
 // for each such token of target_uid, even while that UID is deleted, and optional for other UIDs.
 type TokenRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountUid    uint64                 `protobuf:"fixed64,1,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
-	TokenId       []byte                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AccountUid uint64                 `protobuf:"fixed64,1,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
+	TokenId    []byte                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// The scopes that the token's account had at the target time, and lacks in the compared state.
+	RegainedScopes []string `protobuf:"bytes,3,rep,name=regained_scopes,json=regainedScopes,proto3" json:"regained_scopes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TokenRemoval) Reset() {
@@ -854,6 +856,13 @@ func (x *TokenRemoval) GetAccountUid() uint64 {
 func (x *TokenRemoval) GetTokenId() []byte {
 	if x != nil {
 		return x.TokenId
+	}
+	return nil
+}
+
+func (x *TokenRemoval) GetRegainedScopes() []string {
+	if x != nil {
+		return x.RegainedScopes
 	}
 	return nil
 }
@@ -926,8 +935,10 @@ type TokenRestoration struct {
 	TargetDisabled bool `protobuf:"varint,5,opt,name=target_disabled,json=targetDisabled,proto3" json:"target_disabled,omitempty"`
 	// The scopes that the token names, and that this account lacked at the target time.
 	WithdrawnScopes []string `protobuf:"bytes,6,rep,name=withdrawn_scopes,json=withdrawnScopes,proto3" json:"withdrawn_scopes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The scopes of the token's account at the target time. Set if the token names none, and a descendant may name another one.
+	TargetScopes  *v1.ScopeList `protobuf:"bytes,7,opt,name=target_scopes,json=targetScopes,proto3" json:"target_scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRestoration) Reset() {
@@ -1002,6 +1013,13 @@ func (x *TokenRestoration) GetWithdrawnScopes() []string {
 	return nil
 }
 
+func (x *TokenRestoration) GetTargetScopes() *v1.ScopeList {
+	if x != nil {
+		return x.TargetScopes
+	}
+	return nil
+}
+
 var File_internal_nodepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_restore_proto_rawDesc = "" +
@@ -1061,15 +1079,16 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x0frestore_account\x18\x04 \x01(\v2#.tessaly.node.v1.AccountRestorationH\x00R\x0erestoreAccount\x12H\n" +
 	"\rrestore_token\x18\x05 \x01(\v2!.tessaly.node.v1.TokenRestorationH\x00R\frestoreToken\x12!\n" +
 	"\fblocked_uids\x18\x06 \x03(\x06R\vblockedUidsB\b\n" +
-	"\x06action\"J\n" +
+	"\x06action\"s\n" +
 	"\fTokenRemoval\x12\x1f\n" +
 	"\vaccount_uid\x18\x01 \x01(\x06R\n" +
 	"accountUid\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\fR\atokenId\"u\n" +
+	"\btoken_id\x18\x02 \x01(\fR\atokenId\x12'\n" +
+	"\x0fregained_scopes\x18\x03 \x03(\tR\x0eregainedScopes\"u\n" +
 	"\x12AccountRestoration\x121\n" +
 	"\x03row\x18\x01 \x01(\v2\x1f.tessaly.logentry.v1.AccountRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +
-	"\t_document\"\x81\x02\n" +
+	"\t_document\"\xbd\x02\n" +
 	"\x10TokenRestoration\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.tessaly.logentry.v1.TokenRowR\x03row\x12\x1f\n" +
@@ -1077,7 +1096,8 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\vaccount_uid\x18\x04 \x01(\x06R\n" +
 	"accountUid\x12'\n" +
 	"\x0ftarget_disabled\x18\x05 \x01(\bR\x0etargetDisabled\x12)\n" +
-	"\x10withdrawn_scopes\x18\x06 \x03(\tR\x0fwithdrawnScopesB\v\n" +
+	"\x10withdrawn_scopes\x18\x06 \x03(\tR\x0fwithdrawnScopes\x12:\n" +
+	"\rtarget_scopes\x18\a \x01(\v2\x15.tessaly.v1.ScopeListR\ftargetScopesB\v\n" +
 	"\t_document2\xbb\x02\n" +
 	"\x15RestoreControlService\x12^\n" +
 	"\x0eOpenRestoreJob\x12&.tessaly.node.v1.OpenRestoreJobRequest\x1a$.tessaly.node.v1.RestoreJobsResponse\x12^\n" +
@@ -1127,7 +1147,8 @@ var file_internal_nodepb_restore_proto_goTypes = []any{
 	(*logentry.Row)(nil),                // 18: tessaly.logentry.v1.Row
 	(*logentry.AccountRow)(nil),         // 19: tessaly.logentry.v1.AccountRow
 	(*logentry.TokenRow)(nil),           // 20: tessaly.logentry.v1.TokenRow
-	(*SnapshotChunk)(nil),               // 21: tessaly.node.v1.SnapshotChunk
+	(*v1.ScopeList)(nil),                // 21: tessaly.v1.ScopeList
+	(*SnapshotChunk)(nil),               // 22: tessaly.node.v1.SnapshotChunk
 }
 var file_internal_nodepb_restore_proto_depIdxs = []int32{
 	14, // 0: tessaly.node.v1.RestoreJobsResponse.error:type_name -> tessaly.v1.Error
@@ -1144,31 +1165,32 @@ var file_internal_nodepb_restore_proto_depIdxs = []int32{
 	13, // 11: tessaly.node.v1.RestoreStep.restore_token:type_name -> tessaly.node.v1.TokenRestoration
 	19, // 12: tessaly.node.v1.AccountRestoration.row:type_name -> tessaly.logentry.v1.AccountRow
 	20, // 13: tessaly.node.v1.TokenRestoration.row:type_name -> tessaly.logentry.v1.TokenRow
-	1,  // 14: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
-	2,  // 15: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	3,  // 16: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	2,  // 17: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	5,  // 18: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
-	7,  // 19: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
-	6,  // 20: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
-	2,  // 21: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:input_type -> tessaly.node.v1.GetRestoreJobsRequest
-	4,  // 22: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
-	3,  // 23: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
-	0,  // 24: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 25: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 26: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 27: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
-	21, // 28: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
-	0,  // 29: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 30: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 31: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 32: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	0,  // 33: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 14: tessaly.node.v1.TokenRestoration.target_scopes:type_name -> tessaly.v1.ScopeList
+	1,  // 15: tessaly.node.v1.RestoreControlService.OpenRestoreJob:input_type -> tessaly.node.v1.OpenRestoreJobRequest
+	2,  // 16: tessaly.node.v1.RestoreControlService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	3,  // 17: tessaly.node.v1.RestoreControlService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	2,  // 18: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	5,  // 19: tessaly.node.v1.RestoreApplyService.ReadLiveRows:input_type -> tessaly.node.v1.ReadLiveRowsRequest
+	7,  // 20: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:input_type -> tessaly.node.v1.ApplyRestoreStepsRequest
+	6,  // 21: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:input_type -> tessaly.node.v1.ApplyLostRevocationsRequest
+	2,  // 22: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:input_type -> tessaly.node.v1.GetRestoreJobsRequest
+	4,  // 23: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:input_type -> tessaly.node.v1.FinishRestoreJobRequest
+	3,  // 24: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:input_type -> tessaly.node.v1.CancelRestoreJobRequest
+	0,  // 25: tessaly.node.v1.RestoreControlService.OpenRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 26: tessaly.node.v1.RestoreControlService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 27: tessaly.node.v1.RestoreControlService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 28: tessaly.node.v1.RestoreApplyService.GetRestoreJobs:output_type -> tessaly.node.v1.RestoreJobsResponse
+	22, // 29: tessaly.node.v1.RestoreApplyService.ReadLiveRows:output_type -> tessaly.node.v1.SnapshotChunk
+	0,  // 30: tessaly.node.v1.RestoreApplyService.ApplyRestoreSteps:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 31: tessaly.node.v1.RestoreApplyService.ApplyLostRevocations:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 32: tessaly.node.v1.RestoreApplyService.FenceAdminTokens:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 33: tessaly.node.v1.RestoreApplyService.FinishRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	0,  // 34: tessaly.node.v1.RestoreApplyService.CancelRestoreJob:output_type -> tessaly.node.v1.RestoreJobsResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_restore_proto_init() }

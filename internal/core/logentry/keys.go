@@ -64,6 +64,7 @@ const (
 	// KindFencedWrite is keyed by a fence's 8-byte sequence and the key of an account or token that was
 	// written after it. An account's holds a FencedWriteRow. A token's is empty and records its deletion, or that the job has
 	// kept it. The common prefix of an account's token keys holds a FencedIssuanceRow, and the document key of UID zero an EarlyProgressRow.
+	// A token's document key holds a FencedRotationRow.
 	KindFencedWrite Kind = 0x29
 	// KindRequestBuckets has no further key bytes and lists the time buckets that have KindRequest rows.
 	KindRequestBuckets Kind = 0x2a

@@ -516,6 +516,61 @@ func (x *FencedWriteRow) GetUngrantedScopes() []string {
 	return nil
 }
 
+// FencedRotationRow links the tokens of a series of rotations after a fence. Exactly one field is set.
+type FencedRotationRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the row of a replacement: the token from before the fence with which the series began.
+	OriginalId []byte `protobuf:"bytes,1,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	// In the row of that token: the last replacement.
+	ReplacementId []byte `protobuf:"bytes,2,opt,name=replacement_id,json=replacementId,proto3" json:"replacement_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedRotationRow) Reset() {
+	*x = FencedRotationRow{}
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedRotationRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedRotationRow) ProtoMessage() {}
+
+func (x *FencedRotationRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedRotationRow.ProtoReflect.Descriptor instead.
+func (*FencedRotationRow) Descriptor() ([]byte, []int) {
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FencedRotationRow) GetOriginalId() []byte {
+	if x != nil {
+		return x.OriginalId
+	}
+	return nil
+}
+
+func (x *FencedRotationRow) GetReplacementId() []byte {
+	if x != nil {
+		return x.ReplacementId
+	}
+	return nil
+}
+
 // FencedIssuanceRow records the tokens that one UID received after a fence, for the report of a job that
 // removes that UID.
 type FencedIssuanceRow struct {
@@ -529,7 +584,7 @@ type FencedIssuanceRow struct {
 
 func (x *FencedIssuanceRow) Reset() {
 	*x = FencedIssuanceRow{}
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +596,7 @@ func (x *FencedIssuanceRow) String() string {
 func (*FencedIssuanceRow) ProtoMessage() {}
 
 func (x *FencedIssuanceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_logentry_restore_proto_msgTypes[5]
+	mi := &file_internal_core_logentry_restore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +609,7 @@ func (x *FencedIssuanceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencedIssuanceRow.ProtoReflect.Descriptor instead.
 func (*FencedIssuanceRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_logentry_restore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FencedIssuanceRow) GetTokenCount() uint64 {
@@ -622,7 +677,11 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\vhas_disable\x18\a \x01(\bR\n" +
 	"hasDisable\x12.\n" +
 	"\x13enabled_by_operator\x18\b \x01(\bR\x11enabledByOperator\x12)\n" +
-	"\x10ungranted_scopes\x18\t \x03(\tR\x0fungrantedScopes\"Q\n" +
+	"\x10ungranted_scopes\x18\t \x03(\tR\x0fungrantedScopes\"[\n" +
+	"\x11FencedRotationRow\x12\x1f\n" +
+	"\voriginal_id\x18\x01 \x01(\fR\n" +
+	"originalId\x12%\n" +
+	"\x0ereplacement_id\x18\x02 \x01(\fR\rreplacementId\"Q\n" +
 	"\x11FencedIssuanceRow\x12\x1f\n" +
 	"\vtoken_count\x18\x01 \x01(\x04R\n" +
 	"tokenCount\x12\x1b\n" +
@@ -640,22 +699,23 @@ func file_internal_core_logentry_restore_proto_rawDescGZIP() []byte {
 	return file_internal_core_logentry_restore_proto_rawDescData
 }
 
-var file_internal_core_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_core_logentry_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_core_logentry_restore_proto_goTypes = []any{
 	(*RestoreJobRow)(nil),           // 0: tessaly.logentry.v1.RestoreJobRow
 	(*EarlyProgressRow)(nil),        // 1: tessaly.logentry.v1.EarlyProgressRow
 	(*RestoreFencesRow)(nil),        // 2: tessaly.logentry.v1.RestoreFencesRow
 	(*RestoreFence)(nil),            // 3: tessaly.logentry.v1.RestoreFence
 	(*FencedWriteRow)(nil),          // 4: tessaly.logentry.v1.FencedWriteRow
-	(*FencedIssuanceRow)(nil),       // 5: tessaly.logentry.v1.FencedIssuanceRow
-	(*v1.RestoreSpecification)(nil), // 6: tessaly.v1.RestoreSpecification
-	(v1.RestoreState)(0),            // 7: tessaly.v1.RestoreState
-	(*v1.RestoreReport)(nil),        // 8: tessaly.v1.RestoreReport
+	(*FencedRotationRow)(nil),       // 5: tessaly.logentry.v1.FencedRotationRow
+	(*FencedIssuanceRow)(nil),       // 6: tessaly.logentry.v1.FencedIssuanceRow
+	(*v1.RestoreSpecification)(nil), // 7: tessaly.v1.RestoreSpecification
+	(v1.RestoreState)(0),            // 8: tessaly.v1.RestoreState
+	(*v1.RestoreReport)(nil),        // 9: tessaly.v1.RestoreReport
 }
 var file_internal_core_logentry_restore_proto_depIdxs = []int32{
-	6, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
-	7, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
-	8, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
+	7, // 0: tessaly.logentry.v1.RestoreJobRow.specification:type_name -> tessaly.v1.RestoreSpecification
+	8, // 1: tessaly.logentry.v1.RestoreJobRow.state:type_name -> tessaly.v1.RestoreState
+	9, // 2: tessaly.logentry.v1.RestoreJobRow.report:type_name -> tessaly.v1.RestoreReport
 	3, // 3: tessaly.logentry.v1.RestoreFencesRow.fences:type_name -> tessaly.logentry.v1.RestoreFence
 	3, // 4: tessaly.logentry.v1.RestoreFencesRow.blocks:type_name -> tessaly.logentry.v1.RestoreFence
 	5, // [5:5] is the sub-list for method output_type
@@ -676,7 +736,7 @@ func file_internal_core_logentry_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_logentry_restore_proto_rawDesc), len(file_internal_core_logentry_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,8 @@ type modelAccount struct {
 	scopes   []string
 	disabled bool
 	document string
+	// revision is the actual one at the last checkpoint.
+	revision uint64
 }
 
 func (a modelAccount) isWithin(other modelAccount) bool {
@@ -46,10 +48,17 @@ type model struct {
 	uidsByName    map[string][]uint64
 	revokedUIDs   map[uint64]bool
 	revokedTokens map[string]bool
+	rotatedTokens map[string]bool
 	// written holds each token ID, name, "ID document" and "name field" that was written after the last fence.
 	written map[string]bool
 	// fencedUIDs holds the UID of each name at the last fence.
 	fencedUIDs map[string]uint64
+	// issuanceRevisions holds the actual revision with which each token was created.
+	issuanceRevisions map[string]uint64
+	// originals maps each replacement since the last fence to the token from before it with which its rotations began.
+	originals map[string]string
+	// hasActualToken decides the one case in which the result depends on how the vault compares the states.
+	hasActualToken func(id string) bool
 }
 
 func newModel() *model {
@@ -57,6 +66,7 @@ func newModel() *model {
 		modelState: modelState{map[string]modelAccount{}, map[string]string{}},
 		owners:     map[string]modelOwner{}, uidsByName: map[string][]uint64{},
 		revokedUIDs: map[uint64]bool{}, revokedTokens: map[string]bool{}, written: map[string]bool{}, fencedUIDs: map[string]uint64{},
+		issuanceRevisions: map[string]uint64{}, originals: map[string]string{}, rotatedTokens: map[string]bool{},
 	}
 }
 
@@ -93,7 +103,7 @@ func (m *model) getTokenState(id string) tessalyv1.RecordState {
 }
 
 // applyOperation returns the expected outcome of an operation. From the actual result it takes only a
-// new UID, and whether the sweep has removed an invalid token.
+// new UID, a token's revision, and whether the sweep has removed an invalid token.
 func (m *model) applyOperation(operation *tessalyv1.Operation, actual *tessalyv1.WriteResult, now time.Time) tessalyv1.ErrorReason {
 	switch kind := operation.GetKind().(type) {
 	case *tessalyv1.Operation_CreateAccount:
@@ -113,7 +123,7 @@ func (m *model) applyOperation(operation *tessalyv1.Operation, actual *tessalyv1
 		delete(m.accounts, name)
 		m.written[name] = true
 	case *tessalyv1.Operation_IssueToken:
-		return m.issueToken(kind.IssueToken.GetAccount(), kind.IssueToken.GetTokenId(), "")
+		return m.issueToken(kind.IssueToken.GetAccount(), kind.IssueToken.GetTokenId(), "", actual)
 	case *tessalyv1.Operation_RotateToken:
 		return m.rotateToken(kind.RotateToken, actual, now)
 	case *tessalyv1.Operation_UpdateToken:
@@ -159,7 +169,7 @@ func (m *model) updateAccount(request *tessalyv1.UpdateAccountRequest) tessalyv1
 	return committed
 }
 
-func (m *model) issueToken(name, id, document string) tessalyv1.ErrorReason {
+func (m *model) issueToken(name, id, document string, actual *tessalyv1.WriteResult) tessalyv1.ErrorReason {
 	switch _, isIssued := m.owners[id]; {
 	case m.getAccountState(name) == stateAbsent:
 		return notFound
@@ -171,7 +181,7 @@ func (m *model) issueToken(name, id, document string) tessalyv1.ErrorReason {
 		return failedPrecondition
 	}
 	m.tokens[id], m.owners[id] = document, modelOwner{name, m.accounts[name].uid}
-	m.written[id] = true
+	m.written[id], m.issuanceRevisions[id] = true, actual.GetRevision()
 	return committed
 }
 
@@ -183,8 +193,11 @@ func (m *model) rotateToken(request *tessalyv1.RotateTokenRequest, actual *tessa
 	if m.maySweep(id, now) || m.getTokenState(id) != stateActive {
 		return failedPrecondition
 	}
-	m.revokedTokens[id] = true
-	return m.issueToken(m.owners[id].name, request.GetNewTokenId(), m.tokens[id])
+	m.revokedTokens[id], m.rotatedTokens[id] = true, true
+	if m.originals[request.GetNewTokenId()] = id; m.written[id] {
+		m.originals[request.GetNewTokenId()] = m.originals[id]
+	}
+	return m.issueToken(m.owners[id].name, request.GetNewTokenId(), m.tokens[id], actual)
 }
 
 func (m *model) applyRevocation(operation *tessalyv1.Operation) {
@@ -203,15 +216,15 @@ func (m *model) applyRevocation(operation *tessalyv1.Operation) {
 }
 
 // restoreName returns one name to target, except for what was written after the fence.
-func (m *model) restoreName(name string, target modelState) {
+func (m *model) restoreName(name string, target modelState, now time.Time) {
 	live, restored := m.accounts[name], target.accounts[name]
 	if m.written[name] && live.uid != restored.uid {
 		if restored.uid == 0 && m.fencedUIDs[name] == 0 {
-			m.restoreTokens(name, target)
+			m.restoreTokens(name, target, now)
 		}
 		return
 	}
-	m.restoreTokens(name, target)
+	m.restoreTokens(name, target, now)
 	if restored.uid == 0 {
 		delete(m.accounts, name)
 		return
@@ -235,24 +248,43 @@ func (m *model) restoreName(name string, target modelState) {
 }
 
 // restoreTokens covers every UID that the name has had.
-func (m *model) restoreTokens(name string, target modelState) {
+func (m *model) restoreTokens(name string, target modelState, now time.Time) {
+	live, restored := m.accounts[name], target.accounts[name]
+	// Of any two lists of the test, one includes the other.
+	areScopesKept := live.uid == restored.uid && m.written[name+" scopes"]
+	regainsScope, isAddedScopeKept := !areScopesKept && len(restored.scopes) > len(live.scopes), areScopesKept && len(live.scopes) > len(restored.scopes)
+	m.removeReplacements(name, target, regainsScope, now)
 	for id, owner := range m.owners {
 		if owner.name != name || m.written[id] {
 			continue
 		}
 		document, existed := target.tokens[id]
-		live := m.accounts[name]
-		mayBecomeValid := !existed && owner.uid == target.accounts[name].uid && (live.uid != owner.uid || live.disabled)
-		if m.written[id+" document"] && !mayBecomeValid {
+		mayGainAccess := !existed && owner.uid == restored.uid && (live.uid != owner.uid || live.disabled || regainsScope)
+		if m.written[id+" document"] && !mayGainAccess {
 			continue
 		}
-		isEnableKept := m.written[name+" disabled"] && !live.disabled && live.uid == owner.uid && target.accounts[name].disabled
-		if _, isLive := m.tokens[id]; !isLive && isEnableKept {
+		isEnableKept := m.written[name+" disabled"] && !live.disabled && live.uid == owner.uid && restored.disabled
+		mayHaveGainingChild := isAddedScopeKept && live.uid == owner.uid && restored.revision >= m.issuanceRevisions[id]
+		if _, isLive := m.tokens[id]; !isLive && (isEnableKept || mayHaveGainingChild) {
 			continue
 		}
 		if existed {
 			m.tokens[id] = document
 		} else {
+			delete(m.tokens, id)
+		}
+	}
+}
+
+// removeReplacements removes the last replacement of each token that target lacks, if the account regains a scope.
+func (m *model) removeReplacements(name string, target modelState, regainsScope bool, now time.Time) {
+	for id, original := range m.originals {
+		owner := m.owners[id]
+		if original == "" || !regainsScope || owner.name != name || owner.uid != target.accounts[name].uid || m.rotatedTokens[id] {
+			continue
+		}
+		_, existed := target.tokens[original]
+		if _, isLive := m.tokens[original]; !existed || (!isLive || m.maySweep(original, now)) && !m.hasActualToken(id) {
 			delete(m.tokens, id)
 		}
 	}

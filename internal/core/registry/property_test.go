@@ -125,6 +125,7 @@ func (c *comparison) runRestore(t *rapid.T) {
 	jobID := fmt.Sprintf("job-%d", c.jobCount)
 	require.Nil(t, c.openJob(operator, jobID, keyRange).GetError())
 	clear(c.model.written)
+	clear(c.model.originals)
 	for _, name := range modelNames {
 		c.model.fencedUIDs[name] = c.model.accounts[name].uid
 	}
@@ -143,13 +144,13 @@ func (c *comparison) runRestore(t *rapid.T) {
 		require.Nil(t, c.applySteps(jobID, steps[start:end]...).GetError())
 		current := steps[end-1].GetAccount()
 		for ; pendingNames[0] < current; pendingNames = pendingNames[1:] {
-			c.model.restoreName(pendingNames[0], target.state)
+			c.model.restoreName(pendingNames[0], target.state, c.Now)
 		}
 		c.checkIntermediateAccess(current, target.state)
 		c.runConcurrentWrites(t, current)
 	}
 	for _, name := range pendingNames {
-		c.model.restoreName(name, target.state)
+		c.model.restoreName(name, target.state, c.Now)
 	}
 	require.Nil(t, c.finishJob(jobID).GetError())
 	require.Zero(t, c.Rows.Count(logentry.KindFencedWrite)+c.Rows.Count(logentry.KindRestoreFences))
@@ -171,7 +172,7 @@ func (c *comparison) runConcurrentWrites(t *rapid.T, excludedName string) {
 func (c *comparison) checkIntermediateAccess(name string, target modelState) {
 	restored := *c.model
 	restored.modelState = c.model.clone()
-	restored.restoreName(name, target)
+	restored.restoreName(name, target, c.Now)
 	for _, id := range c.ids[name] {
 		if c.getToken(id).GetState() == stateActive {
 			scopes := c.getAccount(name).GetScopes()
@@ -187,6 +188,10 @@ func (c *comparison) checkRecords(t *rapid.T) {
 		require.Equal(t, c.model.accounts[name].scopes, account.GetScopes(), name)
 		require.Equal(t, c.model.accounts[name].document, string(account.GetDocument()), name)
 		require.Equal(t, c.model.getAccountState(name), account.GetState(), name)
+		if expected, exists := c.model.accounts[name]; exists {
+			expected.revision = account.GetRevision()
+			c.model.accounts[name] = expected
+		}
 		for _, id := range c.ids[name] {
 			record := c.getToken(id)
 			if c.model.maySweep(id, c.Now) {
@@ -225,6 +230,7 @@ func (c *comparison) checkNothingLeaks() {
 func TestHistoryEqualsReferenceModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{fixture: newFixture(t), model: newModel(), ids: map[string][]string{}}
+		c.model.hasActualToken = func(id string) bool { return c.getToken(id) != nil }
 		c.ApplyLag = rapid.IntRange(0, 3).Draw(t, "apply_lag")
 		c.stepSweep()
 		c.checkRecords(t)

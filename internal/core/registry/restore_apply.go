@@ -147,12 +147,13 @@ func (a *stepApplier) reportOverriddenWrite(tokenID, field string) {
 
 func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval) {
 	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
+	a.removeGainingReplacement(action)
 	var row logentry.TokenRow
 	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || a.isCreatedAfterFence(&row) {
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
-		if uid != targetUID || !a.mayGainAccess(uid, &row) {
+		if uid != targetUID || !a.mayGainAccess(action, &row) {
 			a.putValue(a.buildFencedTokenKey(uid, id), nil)
 			a.reportKeptWrite(id.String(), keptToken)
 			return
@@ -162,22 +163,6 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	a.listRemovedRule(a.CommitTime, id, &row)
 	a.deleteTokenRows(a.name, uid, id)
 	a.report.TokensRemoved++
-}
-
-// mayGainAccess reports whether restoring its account or an ancestor could make a live token valid or an admin token, or return a scope
-// that it names. A write to its document does not keep such a token.
-func (a *stepApplier) mayGainAccess(uid uint64, row *logentry.TokenRow) bool {
-	live := GetAccountAccess(a.live, uid)
-	return live.Disabled || len(live.ListMissingScopes(row.GetScopes())) > 0 || HasReservedScope(row.GetScopes()) ||
-		slices.ContainsFunc(row.ListAncestors(), func(id token.ID) bool { return !a.hasToken(uid, id) })
-}
-
-// hasKeptAncestor reports whether an ancestor that the target time lacks has stayed because of a write after the fence.
-func (a *stepApplier) hasKeptAncestor(uid uint64, row *logentry.TokenRow) bool {
-	return slices.ContainsFunc(row.ListAncestors(), func(id token.ID) bool {
-		_, isWritten := a.getValue(a.buildFencedTokenKey(uid, id))
-		return isWritten && a.hasToken(uid, id)
-	})
 }
 
 func (a *stepApplier) hasToken(uid uint64, id token.ID) bool {
@@ -324,10 +309,7 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 func (a *stepApplier) recreateToken(record *tokenRecord, action *nodepb.TokenRestoration) {
 	key := record.buildKey(logentry.KindToken)
 	_, isDeleted := a.getValue(a.buildFencedTokenKey(record.uid, record.id))
-	// The token had lost access at the target time, and was absent when a kept write gave that back to its account.
-	live, withdrawn := GetAccountAccess(a.live, record.uid), action.GetWithdrawnScopes()
-	isEnabledByKeptWrite := action.GetTargetDisabled() && !live.Disabled || len(live.ListMissingScopes(withdrawn)) < len(withdrawn)
-	if isDeleted || isEnabledByKeptWrite || a.hasKeptAncestor(record.uid, action.GetRow()) || a.ownsBlockedToken(record.uid) {
+	if isDeleted || a.mayGainKeptAccess(action) || a.ownsBlockedToken(record.uid) {
 		a.reportKeptWrite(record.id.String(), keptDeletion)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 func getFenceRange(fence *logentry.RestoreFence) NameRange {
@@ -126,6 +127,35 @@ func (t *transaction) recordFencedIssuance(record *tokenRecord) {
 
 func buildFencedIssuanceKey(fence *logentry.RestoreFence, name string, uid uint64) []byte {
 	return logentry.FencedWriteKey(fence.GetSequence(), logentry.OwnerKey(logentry.KindToken, name, uid))
+}
+
+// recordFencedRotation lets the step that removes a token from before the fence find its last replacement.
+func (t *transaction) recordFencedRotation(old *tokenRecord, replacementID token.ID) {
+	fence := t.findFence(old.account)
+	if fence == nil {
+		return
+	}
+	originalID := old.id
+	if old.row.GetCreatedSequence() > fence.GetSequence() {
+		earlierID := t.getFencedRotation(fence, old, old.id).GetOriginalId()
+		if len(earlierID) != token.IDSize {
+			return
+		}
+		originalID = token.ID(earlierID)
+	}
+	t.putRow(buildFencedRotationKey(fence, old, originalID), &logentry.FencedRotationRow{ReplacementId: replacementID[:]})
+	t.putRow(buildFencedRotationKey(fence, old, replacementID), &logentry.FencedRotationRow{OriginalId: originalID[:]})
+}
+
+// getFencedRotation returns the row of an ID with the account and UID of owner. It is empty if there is none.
+func (t *transaction) getFencedRotation(fence *logentry.RestoreFence, owner *tokenRecord, id token.ID) *logentry.FencedRotationRow {
+	row := new(logentry.FencedRotationRow)
+	t.getRow(buildFencedRotationKey(fence, owner, id), row)
+	return row
+}
+
+func buildFencedRotationKey(fence *logentry.RestoreFence, owner *tokenRecord, id token.ID) []byte {
+	return logentry.FencedWriteKey(fence.GetSequence(), logentry.TokenKey(logentry.KindTokenDocument, owner.account, owner.uid, id))
 }
 
 // getFencedWrite returns what was written to a name after the fence, or nil.

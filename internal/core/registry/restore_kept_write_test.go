@@ -64,13 +64,15 @@ func TestRestoreRemovesOnlyImportsBeforeTheFence(t *testing.T) {
 }
 
 func TestDocumentWriteKeepsNoLaterTokenWhoseScopeWasWithdrawn(t *testing.T) {
-	f := newFixture(t)
-	f.write(createAccount("a", "pay"))
-	target := maps.Clone(f.Rows)
-	id := f.issue("a", time.Hour, "pay")
-	f.write(setScopes("a"))
-	f.openJob(operator, "job", nil)
-	f.write(setTokenDocument(id, "inventory"))
-	require.EqualValues(t, 1, f.completeJob("job", target).GetOverriddenWriteCount())
-	require.Nil(t, f.getToken(id))
+	for _, scopes := range [][]string{{"pay"}, nil} {
+		f := newFixture(t)
+		f.write(createAccount("a", "pay"))
+		target := maps.Clone(f.Rows)
+		id := f.issue("a", time.Hour, scopes...)
+		f.write(setScopes("a"))
+		f.openJob(operator, "job", nil)
+		f.write(setTokenDocument(id, "inventory"))
+		require.EqualValues(t, 1, f.completeJob("job", target).GetOverriddenWriteCount(), "scopes=%v", scopes)
+		require.Nil(t, f.getToken(id))
+	}
 }

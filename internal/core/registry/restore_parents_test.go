@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // restoreAll runs a job during which the operator commits concurrentWrites.
@@ -87,8 +85,20 @@ func TestRecreatedParentGivesItsChildNoScopeOfAKeptWrite(t *testing.T) {
 	f.openJob(operator, "job", nil)
 	f.write(setScopes("a", "read", "transfer"))
 	require.False(t, hasTransferScope())
-	f.completeJob("job", target)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, hasTransferScope()) })
+	report := f.completeJob("job", target)
+	require.False(t, hasTransferScope())
+	require.Equal(t, parentID, report.GetKeptWrites()[1].GetTokenId())
+}
+
+func TestAddedScopeKeepsNoTokenDeletedThatCannotHaveAChildWithIt(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a", "read", "transfer"))
+	ids := []string{f.issue("a", time.Hour, "read")}
+	f.write(setScopes("a", "read"))
+	ids = append(ids, f.issue("a", time.Hour))
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(ids[0]), deleteToken(ids[1]))
+	require.EqualValues(t, 2, f.restoreAll(target, setScopes("a", "read", "transfer")).GetTokensRecreated())
 }
 
 // Whatever clients write between its steps, a job makes only those tokens valid that were valid at the target time.

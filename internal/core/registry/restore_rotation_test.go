@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessaly/registry/internal/devtools/knownbug"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/registry/registrytest"
 )
 
-// See journal/bug-rotation-during-restore-regains-scope.md.
 func TestTokenRotatedDuringARestoreRegainsNoWithdrawnScope(t *testing.T) {
 	f := newFixture(t)
 	f.write(createAccount("pay/ledger", "transfer", "tessaly:check"))
@@ -30,9 +29,49 @@ func TestTokenRotatedDuringARestoreRegainsNoWithdrawnScope(t *testing.T) {
 	}
 	require.False(t, hasTransferScope())
 
-	f.completeJob("job", target)
+	report := f.completeJob("job", target)
 	require.Contains(t, f.getAccount("pay/ledger").GetScopes(), "transfer")
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.False(t, hasTransferScope(), "token_id=%s has scope=transfer, which it had neither at the target time nor before the job's steps", replacementID)
-	})
+	require.False(t, hasTransferScope())
+	require.Equal(t, replacementID, report.GetOverriddenWrites()[0].GetTokenId())
+}
+
+func TestRestoreRemovesOnlyReplacementsOfLaterTokensThatGainAScope(t *testing.T) {
+	for name, test := range map[string]struct {
+		scopes                                       []string
+		isOfTargetTime, isOriginalDeleted, isRemoved bool
+	}{
+		"withdrawn scope":          {scopes: []string{"transfer"}, isRemoved: true},
+		"no scopes":                {isRemoved: true},
+		"deleted original":         {scopes: []string{"transfer"}, isOriginalDeleted: true, isRemoved: true},
+		"remaining scope":          {scopes: []string{"read"}},
+		"token of the target time": {scopes: []string{"transfer"}, isOfTargetTime: true},
+	} {
+		for _, comparesLiveRows := range []bool{false, true} {
+			f := newFixture(t)
+			f.write(createAccount("a", "read", "transfer"))
+			target := maps.Clone(f.Rows)
+			originalID := f.issue("a", time.Hour, test.scopes...)
+			if test.isOfTargetTime {
+				target = maps.Clone(f.Rows)
+			}
+			f.write(setScopes("a", "read"))
+			f.openJob(operator, "job", nil)
+			compared, id := maps.Clone(f.Rows), originalID
+			for range 3 {
+				replacementID := f.generateID("a", time.Hour)
+				f.write(rotateToken(id, replacementID))
+				id = replacementID
+			}
+			if test.isOriginalDeleted {
+				f.write(deleteToken(originalID))
+			}
+			if comparesLiveRows {
+				compared = f.Rows
+			}
+			require.Nil(t, f.applySteps("job", registrytest.ComputeRestoreSteps(t, target, compared, registry.NameRange{})...).GetError())
+			report := f.finishJob("job").GetJobs()[0].GetReport()
+			require.Equal(t, test.isRemoved, f.getToken(id) == nil, "case=%q compares_live_rows=%t", name, comparesLiveRows)
+			require.Equal(t, test.isRemoved, report.GetOverriddenWriteCount() == 1, "case=%q compares_live_rows=%t", name, comparesLiveRows)
+		}
+	}
 }

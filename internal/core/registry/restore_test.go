@@ -185,7 +185,7 @@ func TestReportListsKeptWritesAndConflicts(t *testing.T) {
 	deleted, updated := f.issue("merged", time.Hour), f.issue("merged", 2*time.Hour)
 	f.issueWithDocuments("replaced", 2, time.Hour)
 	target := maps.Clone(f.Rows)
-	f.write(setScopes("merged", "write"), setDisabled("deleted", true), deleteAccount("replaced"), setAccountDocument("merged", "damaged"))
+	f.write(setScopes("merged", "read", "write"), setDisabled("deleted", true), deleteAccount("replaced"), setAccountDocument("merged", "damaged"))
 	later := f.issue("merged", time.Hour)
 	f.advanceTime(time.Second)
 

@@ -56,10 +56,16 @@ func resolveDocument(change *rowChange) (field []byte, document *history.Version
 
 // emitSteps emits one account's steps in the order of registry.CompareRestoreSteps.
 func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emit func(step) error) error {
+	live, err := account.decodeLiveRow()
+	if err != nil {
+		return err
+	}
 	hasTokensToRestore := false
 	for change, err := range c.scanKind(ctx, account, logentry.KindToken) {
 		if err == nil && change.target == nil {
-			removal := &nodepb.TokenRemoval{AccountUid: change.key.UID, TokenId: change.key.TokenID[:]}
+			removal := &nodepb.TokenRemoval{
+				AccountUid: change.key.UID, TokenId: change.key.TokenID[:], RegainedScopes: registry.ListRegainedScopes(live, account.target, change.key.UID),
+			}
 			message := account.newMessage()
 			message.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: removal}
 			err = emit(step{message: message, change: change})
@@ -69,7 +75,7 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 		}
 		hasTokensToRestore = hasTokensToRestore || c.isRestorableToken(change)
 	}
-	if err := c.emitAccountStep(ctx, account, emit); err != nil || !hasTokensToRestore {
+	if err := c.emitAccountStep(ctx, account, live, emit); err != nil || !hasTokensToRestore {
 		return err
 	}
 	return c.emitTokenSteps(ctx, account, emit)
@@ -84,7 +90,7 @@ func (c *comparison) isRestorableToken(change *rowChange) bool {
 	return change.target != nil && change.key.TokenID.Expiry() > c.watermark
 }
 
-func (c *comparison) emitAccountStep(ctx context.Context, account *accountChanges, emit func(step) error) error {
+func (c *comparison) emitAccountStep(ctx context.Context, account *accountChanges, live *logentry.AccountRow, emit func(step) error) error {
 	var documentChange *rowChange
 	for change, err := range c.scanKind(ctx, account, logentry.KindAccountDocument) {
 		if err != nil {
@@ -94,9 +100,8 @@ func (c *comparison) emitAccountStep(ctx context.Context, account *accountChange
 			documentChange = change
 		}
 	}
-	live, err := account.decodeLiveRow()
-	if err != nil || documentChange == nil && isSameAccount(live, account.target) {
-		return err
+	if documentChange == nil && isSameAccount(live, account.target) {
+		return nil
 	}
 	restoration, result := &nodepb.AccountRestoration{Row: account.target}, step{message: account.newMessage(), change: account.row, liveAccount: live}
 	result.message.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: restoration}
@@ -153,13 +158,11 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 }
 
 func emitTokenStep(account *accountChanges, change, documentChange *rowChange, emit func(step) error) error {
-	restoration := &nodepb.TokenRestoration{
-		AccountUid: change.key.UID, TokenId: change.key.TokenID[:], Row: new(logentry.TokenRow), TargetDisabled: account.target.GetDisabled(),
-	}
-	if err := restoration.Row.UnmarshalVT(change.target.Value); err != nil {
+	row := new(logentry.TokenRow)
+	if err := row.UnmarshalVT(change.target.Value); err != nil {
 		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}
-	restoration.WithdrawnScopes = registry.GetAccountAccess(account.target, change.key.UID).ListMissingScopes(restoration.Row.GetScopes())
+	restoration := registry.BuildTokenRestoration(account.target, change.key.UID, change.key.TokenID[:], row)
 	result := step{message: account.newMessage(), change: change, isLiveToken: change.isLive}
 	result.message.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: restoration}
 	restoration.Document, result.document = resolveDocument(documentChange)

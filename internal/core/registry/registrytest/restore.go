@@ -30,28 +30,35 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 		if (key.Kind != logentry.KindAccount && key.Kind != logentry.KindToken) || !names.Contains(name) || slices.Equal(target[encoded], current[encoded]) {
 			continue
 		}
-		var account *logentry.AccountRow
-		if value, found := target[string(logentry.NameKey(logentry.KindAccount, name))]; found {
-			account = new(logentry.AccountRow)
-			require.NoError(t, account.UnmarshalVT(value))
-		}
+		account := decodeAccount(t, target, name)
 		step := &nodepb.RestoreStep{Account: name, TargetUid: account.GetUid()}
 		switch value, existed := target[encoded]; {
 		case key.Kind == logentry.KindAccount:
 			document := compareDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, account.GetUid()))
 			step.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: &nodepb.AccountRestoration{Row: account, Document: document}}
 		case !existed:
-			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: &nodepb.TokenRemoval{AccountUid: key.UID, TokenId: key.TokenID[:]}}
+			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: &nodepb.TokenRemoval{
+				AccountUid: key.UID, TokenId: key.TokenID[:], RegainedScopes: registry.ListRegainedScopes(decodeAccount(t, current, name), account, key.UID),
+			}}
 		default:
 			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 			require.NoError(t, row.UnmarshalVT(value))
-			step.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: &nodepb.TokenRestoration{
-				AccountUid: key.UID, TokenId: key.TokenID[:], Row: row, Document: document, TargetDisabled: account.GetDisabled(),
-				WithdrawnScopes: registry.GetAccountAccess(account, key.UID).ListMissingScopes(row.GetScopes()),
-			}}
+			action := registry.BuildTokenRestoration(account, key.UID, key.TokenID[:], row)
+			action.Document, step.Action = document, &nodepb.RestoreStep_RestoreToken{RestoreToken: action}
 		}
 		steps = append(steps, step)
 	}
 	slices.SortFunc(steps, registry.CompareRestoreSteps)
 	return steps
+}
+
+// decodeAccount returns nil if rows has no account of that name.
+func decodeAccount(t require.TestingT, rows Rows, name string) *logentry.AccountRow {
+	value, found := rows[string(logentry.NameKey(logentry.KindAccount, name))]
+	if !found {
+		return nil
+	}
+	account := new(logentry.AccountRow)
+	require.NoError(t, account.UnmarshalVT(value))
+	return account
 }
