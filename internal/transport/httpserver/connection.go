@@ -37,6 +37,8 @@ type connection struct {
 	// request is set from the arrival of a header, and response from the call of its handler, until the response has been sent.
 	request  *http.Request
 	response *Response
+	// parser is the storage of request, or nil if net/http has parsed that.
+	parser *requestParser
 	// lineEndBytes is the number of line end characters that may still precede the next request.
 	lineEndBytes int
 }
@@ -125,7 +127,7 @@ func (c *connection) runSteps(task func()) (next step) {
 	for next == stepContinue {
 		switch {
 		case c.request == nil && len(c.unread) > 0:
-			next = c.parseHeader(memory)
+			next = c.parseHeader()
 		case c.request == nil || c.response == nil && len(c.unread) < int(c.request.ContentLength):
 			next = c.readInput(memory)
 		case c.response == nil:
@@ -164,21 +166,22 @@ func (c *connection) readInput(memory *workspace) step {
 	return stepContinue
 }
 
-// parseHeader leaves an incomplete header to net/http, which applies ReadHeaderTimeout.
-func (c *connection) parseHeader(memory *workspace) step {
+// parseHeader leaves an unusual or incomplete header to net/http, which applies ReadHeaderTimeout.
+func (c *connection) parseHeader() step {
 	if first := c.unread[0]; c.lineEndBytes > 0 && (first == '\r' || first == '\n') {
 		c.unread, c.lineEndBytes = c.unread[1:], c.lineEndBytes-1
 		return stepContinue
 	}
-	parsed, headerBytes := memory.parseHeader(c.unread)
-	if parsed == nil {
+	parser := parserPool.Get().(*requestParser)
+	request, headerBytes := parser.parse(c.unread)
+	if request == nil {
 		return stepReturn
 	}
-	request := parsed.WithContext(c.ctx)
+	*request = *request.WithContext(c.ctx)
 	if request.TLS, request.RemoteAddr = c.tlsState, c.remoteAddress; !c.server.isServable(request) {
 		return stepReturn
 	}
-	if c.request, c.unread = request, c.unread[headerBytes:]; len(c.unread) < int(request.ContentLength) {
+	if c.request, c.parser, c.unread = request, parser, c.unread[headerBytes:]; len(c.unread) < int(request.ContentLength) {
 		c.watchdog.setTimeout(time.Now(), c.server.ReadTimeout)
 	}
 	return stepContinue
@@ -206,7 +209,10 @@ func (c *connection) sendResponse(memory *workspace) step {
 	memory.output.Reset()
 	c.response.encode(&memory.output, time.Now())
 	c.response.release()
-	c.request, c.response = nil, nil
+	if c.parser != nil {
+		parserPool.Put(c.parser)
+	}
+	c.request, c.response, c.parser = nil, nil, nil
 	if _, err := c.stream.Write(memory.output.Bytes()); err != nil || isLast || c.server.isClosing.Load() {
 		return stepClose
 	}

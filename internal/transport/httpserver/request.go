@@ -1,9 +1,12 @@
 package httpserver
 
 import (
-	"bufio"
 	"bytes"
 	"net/http"
+	"net/textproto"
+	"net/url"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
@@ -16,6 +19,9 @@ const (
 	readBytes = 8 << 10
 	// maxLineEndBytes may follow the body of a POST (RFC 9112 section 2.2). The value is that of net/http.
 	maxLineEndBytes = 4
+	// maxReusedFieldCount bounds the size of a pooled request's map.
+	maxReusedFieldCount = 64
+	lineEnd             = "\r\n"
 )
 
 // isPlainRequest reports whether net/http would pass request to its handler unchanged, send the whole response, and then
@@ -26,38 +32,104 @@ func isPlainRequest(request *http.Request) bool {
 		request.RequestURI[0] != '/' || request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
 		return false
 	}
-	for name, values := range request.Header {
-		if name == "Expect" || !httpguts.ValidHeaderFieldName(name) {
-			return false
-		}
-		for _, value := range values {
-			if !httpguts.ValidHeaderFieldValue(value) {
-				return false
-			}
-		}
-	}
-	return true
+	_, hasExpectation := request.Header["Expect"]
+	return !hasExpectation
 }
 
 // workspace is the memory that a connection needs only while it runs.
 type workspace struct {
 	input  [readBytes]byte
-	source bytes.Reader
-	parser *bufio.Reader
 	output bytes.Buffer
 }
 
-var workspacePool = sync.Pool{New: func() any { return &workspace{parser: bufio.NewReaderSize(nil, readBytes)} }}
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// parseHeader returns nil unless input starts with the whole header of a request.
-func (w *workspace) parseHeader(input []byte) (request *http.Request, headerBytes int) {
-	w.source.Reset(input[:min(len(input), readBytes)])
-	w.parser.Reset(&w.source)
-	request, err := http.ReadRequest(w.parser)
-	if err != nil {
+// requestParser parses requests into the same memory. Only their strings stay valid.
+type requestParser struct {
+	request http.Request
+	header  http.Header
+	// values backs the lists of header.
+	values []string
+	// location is the URL of request. It is a copy of parsedTarget, which most requests repeat.
+	location, parsedTarget url.URL
+	target                 string
+}
+
+var parserPool = sync.Pool{New: func() any { return new(requestParser) }}
+
+// parse returns what http.ReadRequest would, without a body. It returns nil unless input starts with a whole header in the
+// strict form of RFC 9112 whose only framing is one Content-Length. So it decides no case on which parsers differ.
+func (p *requestParser) parse(input []byte) (request *http.Request, headerBytes int) {
+	end := bytes.Index(input[:min(len(input), readBytes)], []byte(lineEnd+lineEnd))
+	if end < 0 {
 		return nil, 0
 	}
-	return request, int(w.source.Size()) - w.source.Len() - w.parser.Buffered()
+	line, fields, _ := strings.Cut(string(input[:end]), lineEnd)
+	method, line, _ := strings.Cut(line, " ")
+	target, protocol, _ := strings.Cut(line, " ")
+	if protocol != "HTTP/1.1" || !httpguts.ValidHeaderFieldName(method) || !p.parseTarget(target) {
+		return nil, 0
+	}
+	if clear(p.header); p.header == nil || len(p.values) > maxReusedFieldCount {
+		p.header, p.values = http.Header{}, nil
+	}
+	p.values, p.request = p.values[:0], http.Request{
+		Method: method, RequestURI: target, URL: &p.location, Proto: protocol, ProtoMajor: 1, ProtoMinor: 1, Header: p.header,
+	}
+	for fields != "" {
+		if line, fields, _ = strings.Cut(fields, lineEnd); !p.addField(line) {
+			return nil, 0
+		}
+	}
+	if pragma := p.header["Pragma"]; len(pragma) > 0 && pragma[0] == "no-cache" && p.header["Cache-Control"] == nil {
+		p.header["Cache-Control"] = []string{"no-cache"}
+	}
+	return &p.request, end + len(lineEnd+lineEnd)
+}
+
+func (p *requestParser) parseTarget(target string) (isValid bool) {
+	if !strings.HasPrefix(target, "/") {
+		return false
+	}
+	if target != p.target {
+		parsed, err := url.ParseRequestURI(target)
+		if err != nil {
+			return false
+		}
+		p.target, p.parsedTarget = target, *parsed
+	}
+	p.location = p.parsedTarget
+	return true
+}
+
+func (p *requestParser) addField(line string) (isValid bool) {
+	name, value, hasColon := strings.Cut(line, ":")
+	if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		return false
+	}
+	name, value = textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(value)
+	earlier := p.header[name]
+	switch name {
+	case "Transfer-Encoding":
+		return false
+	case "Host":
+		isFirst := p.request.Host == ""
+		p.request.Host = value
+		return isFirst && value != ""
+	case "Content-Length":
+		length, err := strconv.ParseUint(value, 10, 63)
+		if p.request.ContentLength = int64(length); err != nil || earlier != nil {
+			return false
+		}
+	case "Connection":
+		p.request.Close = p.request.Close || httpguts.HeaderValuesContainsToken([]string{value}, "close")
+	}
+	if p.values = append(p.values, value); earlier == nil {
+		p.header[name] = p.values[len(p.values)-1 : len(p.values) : len(p.values)]
+	} else {
+		p.header[name] = append(earlier, value)
+	}
+	return true
 }
 
 // requestBody is a body that has been received.

@@ -17,7 +17,8 @@ import (
 // followed any call of Defer. Its status must be one that allows a body.
 //
 // The handler and its tasks run on a goroutine that other connections need, so they must call ReleaseRunner before they wait.
-// The request's body can be read until the handler returns, and its context never ends.
+// The request's body can be read until the handler returns, and its context never ends. Once the response has been sent,
+// only the request's strings and context stay valid.
 type Response struct {
 	socket *poller.Connection
 	header http.Header
