@@ -49,6 +49,9 @@ type trackedConnection struct {
 	chain []*x509.Certificate
 }
 
+// NetConn returns the TLS connection.
+func (t *trackedConnection) NetConn() net.Conn { return t.Conn }
+
 func (t *trackedConnection) Close() error {
 	t.owner.connections.Delete(t)
 	return t.Conn.Close()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/base/prefetch"
 	"github.com/tessaly/registry/internal/transport/poller"
 )
 
@@ -69,6 +70,8 @@ type connection struct {
 	// unacknowledgedBytes is the DATA that no WINDOW_UPDATE has returned to the connection's window.
 	unacknowledgedBytes int
 	inlineRunCount      uint64
+	// lastReceiver is the stream that has received the last message, or empty after a unary call.
+	lastReceiver prefetch.Range
 	// wait is that of the last input from the socket.
 	wait inputWait
 
@@ -196,6 +199,7 @@ func (c *connection) open(secure net.Conn) bool {
 // readFrames is the reader. It returns when the connection has closed, when an inline call has passed
 // the role to another goroutine, or when the poller will call it again.
 func (c *connection) readFrames() {
+	c.prefetchRequestState()
 	for c.socket.RunTasks() {
 		ready, err := c.readFrame()
 		switch {
@@ -208,6 +212,9 @@ func (c *connection) readFrames() {
 			c.closeWithError(err)
 			return
 		case ready != nil:
+			if c.lastReceiver = 0; ready.isStarted {
+				c.lastReceiver = prefetch.LocateObject(ready)
+			}
 			c.choosePoller(ready)
 			if !ready.dispatch() {
 				return
@@ -216,12 +223,23 @@ func (c *connection) readFrames() {
 	}
 }
 
+// prefetchRequestState overlaps the cache misses of the next request with the system call that reads it.
+func (c *connection) prefetchRequestState() {
+	table, lines := &c.headers.decoder, c.headers.metadataLines
+	if c.lastReceiver != 0 {
+		prefetch.Load(prefetch.LocateObject(c.socket.ticket), c.lastReceiver)
+		return
+	}
+	prefetch.Load(prefetch.LocateObject(c.socket.ticket), prefetch.LocateElements(table.entries), prefetch.LocateElements(table.data),
+		prefetch.LocateString(lines), prefetch.LocateObject(c.headers.lastOrigin))
+}
+
 // choosePoller keeps the connections that carry inline calls in the poller, and those with a bulk stream out of it.
 func (c *connection) choosePoller(ready *stream) {
 	if ready.isBulk.Load() {
 		c.socket.Attach()
-	} else if ready.isStarted || ready.method.isInline {
-		c.socket.SuggestDetach()
+	} else if (ready.isStarted || ready.method.isInline) && c.socket.SuggestDetach() {
+		c.socket.SetWorkingSet(prefetch.LocateObject(c), c.secure)
 	}
 }
 

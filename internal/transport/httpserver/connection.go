@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessaly/registry/internal/base/prefetch"
 	"github.com/tessaly/registry/internal/transport/poller"
 )
 
@@ -217,7 +218,9 @@ func (c *connection) sendResponse(memory *workspace) step {
 		return stepClose
 	}
 	c.watchdog.setTimeout(time.Now(), c.getIdleTimeout())
-	c.socket.SuggestDetach()
+	if c.socket.SuggestDetach() {
+		c.socket.SetWorkingSet(prefetch.LocateObject(c), c.stream)
+	}
 	return stepContinue
 }
 

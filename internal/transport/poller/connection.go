@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessaly/registry/internal/base/nonblocking"
+	"github.com/tessaly/registry/internal/base/prefetch"
 	"github.com/tessaly/registry/internal/base/spin"
 )
 
@@ -56,8 +57,9 @@ type Connection struct {
 	// runner has resumed the reader last.
 	runner *runner
 	// byteCount is the input of the present turn.
-	byteCount int
-	age       inputAge
+	byteCount  int
+	age        inputAge
+	workingSet workingSet
 	// mayHaveInput is false from the end of a turn's input until the next turn.
 	mayHaveInput, hasEnded, isPaused bool
 	// tasks is empty while the connection is attached.
@@ -125,8 +127,10 @@ func (c *Connection) Pause() bool {
 
 // claimReader begins a turn, and returns true if claimant must call resume.
 func (c *Connection) claimReader(claimant *runner, next turn, hasEnded bool) bool {
+	prefetch.Load(prefetch.LocateObject(c))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.workingSet.load(next.hasInput)
 	if next.hasInput {
 		c.mayHaveInput, c.hasEnded, c.byteCount = true, c.hasEnded || hasEnded, 0
 		c.age.beginTurn(next.readyTime)
