@@ -37,11 +37,11 @@ func NewConnection(connection net.Conn) *Connection {
 		c.raw, _ = socket.SyscallConn() // It fails only for a zero value.
 	}
 	c.reader.run = func(fileDescriptor uintptr) bool {
-		c.reader.count, c.reader.err = Read(fileDescriptor, c.reader.buffer)
+		c.reader.count, c.reader.err = Receive(fileDescriptor, c.reader.buffer)
 		return !errors.Is(c.reader.err, syscall.EAGAIN)
 	}
 	c.writer.run = func(fileDescriptor uintptr) bool {
-		c.writer.count, c.writer.err = Write(fileDescriptor, c.writer.buffer)
+		c.writer.count, c.writer.err = Send(fileDescriptor, c.writer.buffer)
 		return true
 	}
 	return c

@@ -18,6 +18,16 @@ func Write(fileDescriptor uintptr, data []byte) (int, error) {
 	return repeatInterrupted(write, fileDescriptor, data)
 }
 
+// Receive is Read for a socket. It skips the kernel's layer for files.
+func Receive(fileDescriptor uintptr, buffer []byte) (int, error) {
+	return repeatInterrupted(receive, fileDescriptor, buffer)
+}
+
+// Send is Write for a socket. It skips the kernel's layer for files.
+func Send(fileDescriptor uintptr, data []byte) (int, error) {
+	return repeatInterrupted(send, fileDescriptor, data)
+}
+
 func repeatInterrupted(call func(int, []byte) (int, error), fileDescriptor uintptr, buffer []byte) (int, error) {
 	for {
 		if count, err := call(int(fileDescriptor), buffer); !errors.Is(err, syscall.EINTR) {

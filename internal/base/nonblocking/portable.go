@@ -5,4 +5,4 @@ package nonblocking
 import "syscall"
 
 // The race detector learns only from these functions that a write precedes the read of its data.
-var read, write = syscall.Read, syscall.Write
+var read, write, receive, send = syscall.Read, syscall.Write, syscall.Read, syscall.Write

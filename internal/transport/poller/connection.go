@@ -243,7 +243,7 @@ func (c *Connection) readDetached(buffer []byte) (int, error) {
 		c.mayHaveInput = false
 		return 0, ErrNoInput
 	}
-	count, err := nonblocking.Read(uintptr(c.fileDescriptor), buffer)
+	count, err := nonblocking.Receive(uintptr(c.fileDescriptor), buffer)
 	c.mayHaveInput, c.byteCount = count == len(buffer) || count > 0 && c.hasEnded, c.byteCount+count
 	c.age.countRead(count, !c.mayHaveInput)
 	switch {
@@ -291,7 +291,7 @@ func (c *Connection) TryWrite(data []byte) (int, error) {
 }
 
 func (c *Connection) writeDetached(data []byte) (int, error) {
-	count, err := nonblocking.Write(uintptr(c.fileDescriptor), data)
+	count, err := nonblocking.Send(uintptr(c.fileDescriptor), data)
 	if err != nil && !errors.Is(err, unix.EAGAIN) {
 		return 0, os.NewSyscallError("write", err)
 	}
