@@ -35,63 +35,64 @@ const (
 	maxReusedCount = 1024
 )
 
+// handleStream leaves the stream without a goroutine, whose stack every garbage collection would scan.
 func (s checkService) handleStream(_ any, stream grpc.ServerStream) error {
-	caller, err := s.gateway.identifyGRPCCaller(stream.Context())
-	if err != nil {
+	callContext := stream.Context()
+	served := &checkStream{
+		gateway: s.gateway, stream: stream, callContext: callContext, call: grpcserver.GetCall(callContext), charge: connlimit.GetCharge(callContext),
+	}
+	served.caller = caller{gateway: s.gateway, lastAuthorization: &served.lastAuthorization}
+	if err := served.caller.readContext(callContext); err != nil {
 		return err
 	}
-	caller.lastAuthorization = new(atomic.Pointer[certificateAuthorization])
-	caller.parseAdminToken()
-	ctx, cancel := context.WithCancelCause(stream.Context())
-	defer cancel(nil)
-	served := &checkStream{
-		gateway:     s.gateway,
-		caller:      *caller,
-		callContext: stream.Context(),
-		stream:      stream,
-		end:         cancel,
-		charge:      connlimit.GetCharge(ctx),
-		call:        grpcserver.GetCall(stream.Context()),
-	}
+	served.caller.parseAdminToken()
+	ctx, end := context.WithCancelCause(callContext)
+	served.end = end
 	grpcserver.StartReceiving(ctx, func() bool {
 		err := served.receiveBatch(ctx)
 		if err != nil {
-			cancel(err)
+			end(err)
 		}
 		return err == nil
 	})
-	select {
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case <-s.gateway.stopped:
-		err = errStopping
+	unregister := context.AfterFunc(s.gateway.streamContext, func() { end(errStopping) })
+	context.AfterFunc(ctx, func() {
+		unregister()
+		served.finish(context.Cause(ctx))
+	})
+	return grpcserver.ErrDeferred
+}
+
+// finish waits for a send in progress.
+func (s *checkStream) finish(cause error) {
+	s.sendMutex.Lock()
+	s.isClosed = true
+	s.sendMutex.Unlock()
+	if errors.Is(cause, io.EOF) {
+		cause = nil
 	}
-	served.sendMutex.Lock()
-	served.isClosed = true
-	served.sendMutex.Unlock()
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
+	s.call.Finish(cause)
 }
 
 // checkStream serves one CheckStream call. The connection's reader answers what it can at once, without
 // a hand-off, and is released before any wait. What had to wait continues in a posted task.
 type checkStream struct {
-	gateway     *Gateway
-	caller      caller
-	stream      grpc.ServerStream
-	callContext context.Context
-	call        *grpcserver.Call
-	end         context.CancelCauseFunc
-	charge      *connlimit.Charge
-
-	sendMutex sync.Mutex
-	isClosed  bool
-
+	// The fields that every batch uses are adjacent, because an idle stream is not in the processor's cache.
+	gateway      *Gateway
+	stream       grpc.ServerStream
+	call         *grpcserver.Call
+	callContext  context.Context
 	waitingSlots streamSlots
-	resultMutex  sync.Mutex
-	delayed      tessalyv1.CheckStreamResponse
+	sendMutex    sync.Mutex
+	isClosed     bool
+	caller       caller
+
+	lastAuthorization atomic.Pointer[certificateAuthorization]
+	end               context.CancelCauseFunc
+	charge            *connlimit.Charge
+
+	resultMutex sync.Mutex
+	delayed     tessalyv1.CheckStreamResponse
 	// isSendPosted is true until sendDelayedResults, which owns sending meanwhile, has found delayed empty.
 	isSendPosted bool
 	sending      tessalyv1.CheckStreamResponse
@@ -99,7 +100,9 @@ type checkStream struct {
 
 // checkBatch is one request message and the slots that it holds.
 type checkBatch struct {
-	stream  *checkStream
+	stream *checkStream
+	// call is that of stream, which the barrier then need not load.
+	call    *grpcserver.Call
 	request tessalyv1.CheckStreamRequest
 	// decoded is request as a target of decoding.
 	decoded   codec.Buffered
@@ -122,20 +125,20 @@ func (s *checkStream) acquireBatch() *checkBatch {
 		batch = new(checkBatch)
 		batch.decoded.Message, batch.resumeTask = &batch.request, batch.resumeAtStream
 	}
-	batch.stream = s
+	batch.stream, batch.call = s, s.call
 	return batch
 }
 
 // release lets another message overwrite the request's strings. A batch whose checks or decoding may go on is left to the garbage collector.
 func (b *checkBatch) release() {
-	b.stream, b.round, b.charged, b.callerDownShard = nil, barrier.Round{}, nil, nil
+	b.stream, b.call, b.round, b.charged, b.callerDownShard = nil, nil, barrier.Round{}, nil, nil
 	checkBatchPool.Put(b)
 }
 
 // Resume implements barrier.Waiter.
 func (b *checkBatch) Resume(round barrier.Round) {
 	b.round = round
-	b.stream.call.Post(b.resumeTask)
+	b.call.Post(b.resumeTask)
 }
 
 // resumeAtStream ends the charge, because a step that waits again takes a new one.

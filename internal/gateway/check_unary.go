@@ -19,7 +19,7 @@ type checkService struct {
 	gateway *Gateway
 }
 
-// register replaces the generated handlers, which allocate each request. It supports no interceptor.
+// register replaces the generated handlers, which allocate each request. server must be a grpcserver.Server, or pass its contexts on.
 func (s checkService) register(server grpc.ServiceRegistrar) {
 	generated := &tessalyv1.CheckService_ServiceDesc
 	server.RegisterService(&grpc.ServiceDesc{
@@ -62,9 +62,7 @@ func (s checkService) handleCall(_ any, ctx context.Context, decode func(any) er
 	if err := decode(&pending.decoded); err != nil {
 		return nil, err
 	}
-	if pending.call = grpcserver.GetCall(ctx); pending.call == nil {
-		return s.Check(ctx, &pending.request)
-	}
+	pending.call = grpcserver.GetCall(ctx)
 	started, err := s.startCheck(ctx, &pending.request)
 	if err != nil {
 		pending.release()

@@ -97,6 +97,9 @@ type Gateway struct {
 	readiness    readiness.Tracker
 	accessCache  accessCache
 	checkLatency latencyHistogram
+	// streamContext is cancelled by endStreams, once stopped is closed.
+	streamContext context.Context
+	endStreams    context.CancelFunc
 	// digestScanSlot has an element while a digestPass scans an index.
 	digestScanSlot chan struct{}
 }
@@ -117,6 +120,7 @@ func New(options Options) *Gateway {
 		admission:      admission{Controller: admit.NewController(), pacer: overload.NewPacer()},
 		digestScanSlot: make(chan struct{}, 1),
 	}
+	gateway.streamContext, gateway.endStreams = context.WithCancel(context.Background())
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
 	gateway.prober.gateway = gateway
@@ -150,6 +154,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	current, err := g.options.Topology.Wait(ctx)
 	if err != nil || g.options.MajorityTime.Wait(ctx) != nil {
 		close(g.stopped)
+		g.endStreams()
 		return nil //nolint:nilerr // Wait fails only when ctx ends, which is the normal way to stop.
 	}
 	shards := make([]*shard, current.GetShardCount())
@@ -188,6 +193,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.health.Shutdown()
 	loaders.Wait()
 	close(g.stopped)
+	g.endStreams()
 	stopUses()
 	defer time.AfterFunc(leaseReturnTimeout, cancelSessions).Stop()
 	sessions.Wait()

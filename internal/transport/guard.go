@@ -79,9 +79,12 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			g.recognizeConnection(ctx)
-			receive, err := g.admitCall(ctx, guarded.ServiceName, limitOnlyMessage(receive, maxSize, connlimit.GetCharge(ctx)), maxAnonymousRequestBytes)
+			isAnonymous, err := g.admitCall(ctx, guarded.ServiceName, maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
+			}
+			if receive = limitOnlyMessage(receive, maxSize, connlimit.GetCharge(ctx)); isAnonymous {
+				receive = limitWait(receive)
 			}
 			return method.Handler(service, ctx, receive, interceptor)
 		}
@@ -94,14 +97,17 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.StreamName)
 		guarded.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			g.recognizeConnection(stream.Context())
-			receive, err := g.admitCall(stream.Context(), guarded.ServiceName, (&limitedReceiver{source: stream.RecvMsg, limited: codec.Limited{MaxSize: maxSize}}).receive, maxAnonymousUnreadBytes)
+			isAnonymous, err := g.admitCall(stream.Context(), guarded.ServiceName, maxAnonymousUnreadBytes)
 			if err != nil {
 				return err
 			}
-			if anonymousRequests != nil && !g.RecognizeCaller(stream.Context()) {
-				receive = limitRate(receive, anonymousRequests)
+			if stream = (&limitedStream{stream, codec.Limited{MaxSize: maxSize}}); isAnonymous {
+				stream = guardedStream{stream, limitWait(stream.RecvMsg)}
 			}
-			return method.Handler(service, guardedStream{stream, receive})
+			if anonymousRequests != nil && !g.RecognizeCaller(stream.Context()) {
+				stream = guardedStream{stream, limitRate(stream.RecvMsg, anonymousRequests)}
+			}
+			return method.Handler(service, stream)
 		}
 	}
 	g.Server.RegisterService(&guarded, implementation)
@@ -114,27 +120,37 @@ func (g Guard) recognizeConnection(ctx context.Context) {
 	}
 }
 
-// admitCall returns the function that the call's handler must use instead of receive.
-func (g Guard) admitCall(ctx context.Context, serviceName string, receive receiveFunc, maxUnreadBytes int) (receiveFunc, error) {
+// admitCall returns true if the call may proceed without a credential, and must then be received with limitWait.
+func (g Guard) admitCall(ctx context.Context, serviceName string, maxUnreadBytes int) (isAnonymous bool, err error) {
 	isRegistryAPI := strings.HasPrefix(serviceName, publicServicePrefix)
 	// The other services refuse a caller with other codes than Authenticate, which must not depend on timing.
 	maySkipRecognition := !isRegistryAPI || serviceName == tessalyv1.CheckService_ServiceDesc.ServiceName
 	switch size, isComplete := grpcserver.GetCompleteRequestSize(ctx); {
 	case maySkipRecognition && isComplete && size <= maxUnguardedRequestBytes, g.RecognizeCaller(ctx):
-		return receive, nil
+		return false, nil
 	case isRegistryAPI:
 		err := g.Authenticate(ctx)
 		if err == nil {
 			connlimit.FromContext(ctx).Recognize()
 		}
-		return receive, err
+		return false, err
 	default:
 		grpcserver.LimitUnreadBytes(ctx, maxUnreadBytes)
-		return limitWait(receive), nil
+		return true, nil
 	}
 }
 
-// limitedReceiver decodes the requests of one call through a codec.Limited. A stream has no charge, because it holds one message at a time.
+// limitedStream has no charge, because a stream holds one message at a time.
+type limitedStream struct {
+	grpc.ServerStream
+	limited codec.Limited
+}
+
+func (s *limitedStream) RecvMsg(message any) error {
+	return receiveLimited(s.ServerStream.RecvMsg, &s.limited, message)
+}
+
+// limitedReceiver decodes the request of a unary call.
 type limitedReceiver struct {
 	source  receiveFunc
 	limited codec.Limited
@@ -150,7 +166,7 @@ func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge)
 	if !isPooled {
 		created := new(limitedReceiver)
 		r, created.receiveAndRelease = created, func(message any) error {
-			err := created.receive(message)
+			err := receiveLimited(created.source, &created.limited, message)
 			created.source, created.limited = nil, codec.Limited{}
 			limitedReceiverPool.Put(created)
 			return err
@@ -162,12 +178,11 @@ func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge)
 	return r.receiveAndRelease
 }
 
-// receive must not be called concurrently.
-func (r *limitedReceiver) receive(message any) error {
-	limited := &r.limited
+// receiveLimited decodes message through limited, which it uses until it returns.
+func receiveLimited(receive receiveFunc, limited *codec.Limited, message any) error {
 	limited.Message = message.(proto.Message)
 	defer func() { limited.Message = nil }()
-	if err := r.source(limited); err != nil || limited.Err == nil {
+	if err := receive(limited); err != nil || limited.Err == nil {
 		return err
 	}
 	if status.Code(limited.Err) == codes.ResourceExhausted {

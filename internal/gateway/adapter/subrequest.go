@@ -9,6 +9,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 const (
@@ -135,10 +136,7 @@ func writeSubrequestResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err
 	case err != nil:
 		writeJSON(response, classifyProxyError(err), map[string]string{"message": err.Error()})
 	case isValid(checked):
-		values := listIdentityValues(checked)
-		for index, name := range identityHeaders {
-			header[name] = values[index : index+1 : index+1]
-		}
+		c.addIdentityHeaders(checked)
 		writeHeader(response, http.StatusOK)
 	case isRequirementUnmet(checked):
 		header.Set("WWW-Authenticate", insufficientScopeChallenge)
@@ -146,6 +144,20 @@ func writeSubrequestResponse(c *httpCheck, checked *tessalyv1.CheckResponse, err
 	default:
 		header.Set("WWW-Authenticate", selectChallenge(c.tokenString))
 		writeHeader(response, http.StatusUnauthorized)
+	}
+}
+
+func (c *httpCheck) addIdentityHeaders(checked *tessalyv1.CheckResponse) {
+	if inline, isInline := c.response.(*httpserver.Response); isInline {
+		for index, name := range identityHeaders {
+			c.document.Buf = appendIdentityValue(c.document.Buf[:0], checked, index)
+			inline.AddHeader(name, c.document.Buf)
+		}
+		return
+	}
+	header, values := c.response.Header(), listIdentityValues(checked)
+	for index, name := range identityHeaders {
+		header[name] = values[index : index+1 : index+1]
 	}
 }
 
