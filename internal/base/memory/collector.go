@@ -30,14 +30,12 @@ func TuneHeap(headroomBytes int) (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	// The advice outlasts this allocation, whose pages are never touched: the runtime does not unmap its
-	// heap, and reuses low addresses first. It covers only what every cycle uses, because the kernel
-	// makes a huge page resident again after the runtime has returned a part of it.
-	AdviseHugePages(make([]byte, headroomBytes))
+	pages := reserveHeapPages(computeReservedBytes(headroomBytes, min(ReadLimit(), debug.SetMemoryLimit(-1))))
+	pages.followSize(readHeapBytes())
 	runtime.GC()
 	ctx, cancel := context.WithCancel(context.Background())
 	var adjuster sync.WaitGroup
-	adjuster.Go(func() { keepHeadroom(ctx, headroomBytes) })
+	adjuster.Go(func() { keepHeadroom(ctx, headroomBytes, pages) })
 	return func() {
 		cancel()
 		adjuster.Wait()
@@ -62,7 +60,7 @@ func PrefaultHeap(byteCount int) {
 	runtime.GC()
 }
 
-func keepHeadroom(ctx context.Context, headroomBytes int) {
+func keepHeadroom(ctx context.Context, headroomBytes int, pages *heapPages) {
 	defer debug.SetGCPercent(defaultPercent)
 	ticker := clock.NewTicker(adjustmentInterval)
 	defer ticker.Stop()
@@ -78,6 +76,7 @@ func keepHeadroom(ctx context.Context, headroomBytes int) {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
+		pages.followSize(readHeapBytes())
 		select {
 		case <-ctx.Done():
 			return

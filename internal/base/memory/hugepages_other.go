@@ -6,3 +6,5 @@ package memory
 func AdviseHugePages([]byte) {}
 
 func releaseZeroPages([]byte) {}
+
+func adviseRange(uintptr, int, bool) {}
