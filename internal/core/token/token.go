@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"unsafe"
 )
 
 // A token is Prefix followed by the base32 form of: version (1 byte), expiry (4), slot (2), secret
@@ -36,13 +37,6 @@ var ErrMalformed = errors.New("malformed token")
 var (
 	encoding      = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-	// digitValues maps a character to its index in alphabet, and any other byte to 255.
-	digitValues = func() (values [256]byte) {
-		for character := range values {
-			values[character] = byte(strings.IndexByte(alphabet, byte(character)))
-		}
-		return values
-	}()
 )
 
 // Generate returns a new token string with a random secret, and its ID.
@@ -90,29 +84,36 @@ func Parse(tokenString string) (ID, error) {
 	return computeID(&payload, &text), nil
 }
 
-// decodePayload reports whether every character after Prefix is in alphabet. Unlike encoding.Decode, it needs
-// no copy of the text and no handling of newlines, padding or a partial group.
+// decodePayload reports whether every character after Prefix is in alphabet. It handles the eight characters of a group in one
+// word. Unlike encoding.Decode, it needs no copy of the text and no handling of newlines, padding or a partial group.
 func decodePayload(payload *[payloadSize]byte, text *[Length]byte) bool {
-	var union byte
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	// selectRange sets the high bit of each ASCII character from first to last.
+	selectRange := func(characters, first, last uint64) uint64 {
+		return (characters + (0x80-first)*lowBits) &^ (characters + (0x7f-last)*lowBits) & highBits
+	}
+	var invalidBits uint64
 	for group := range payloadSize / 5 {
-		var bits uint64
-		for _, character := range (*[8]byte)(text[len(Prefix)+group*8:]) {
-			union |= digitValues[character]
-			bits = bits<<5 | uint64(digitValues[character])
-		}
+		characters := binary.BigEndian.Uint64(text[len(Prefix)+group*8:])
+		letters, digits := selectRange(characters, 'a', 'z'), selectRange(characters, '2', '7')
+		invalidBits |= characters | ^(letters | digits)
+		// Adding to the digits moves them behind the letters.
+		bits := characters + digits>>7*('z'+1-'2') - 'a'*lowBits
+		bits = bits>>3&0x03e003e003e003e0 | bits&0x001f001f001f001f
+		bits = bits>>6&0x000ffc00000ffc00 | bits&0x000003ff000003ff
+		bits = bits>>12&0xfffff00000 | bits&0xfffff
 		payload[group*5] = byte(bits >> 32)
 		binary.BigEndian.PutUint32(payload[group*5+1:], uint32(bits))
 	}
-	return int(union) < len(alphabet)
+	return invalidBits&highBits == 0
 }
 
-// computeChecksum equals crc32.Checksum, whose indirect call would move every payload to the heap.
+// computeChecksum hides payload from escape analysis, because the indirect call in crc32.Checksum would move every payload to the
+// heap. That function retains nothing, and the stack cannot move between the two conversions.
 func computeChecksum(payload *[payloadSize]byte) uint32 {
-	checksum := ^uint32(0)
-	for _, value := range payload[:checksumOffset] {
-		checksum = checksumTable[byte(checksum)^value] ^ checksum>>8
-	}
-	return ^checksum
+	address := uintptr(unsafe.Pointer(payload))                //nolint:gosec // See above.
+	hidden := *(**[payloadSize]byte)(unsafe.Pointer(&address)) //nolint:gosec // See above.
+	return crc32.Checksum(hidden[:checksumOffset], checksumTable)
 }
 
 func computeID(payload *[payloadSize]byte, text *[Length]byte) ID {
