@@ -109,7 +109,9 @@ func (t *symbolTable) code(c *coder) {
 	t.symbols.code(c, func(first *symbol) {
 		page := unsafe.Slice(first, t.symbols.getPageLength())
 		for index := range page {
-			c.codeString(&page[index].text)
+			if c.codeString(&page[index].text); c.isReading() {
+				page[index].text = shareText(page[index].text)
+			}
 			codeValue(c, &page[index].referenceCount)
 			codeValue(c, &page[index].next)
 		}

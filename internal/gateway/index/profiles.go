@@ -137,5 +137,6 @@ func (t *profileTable) computeFootprint() footprint {
 
 func (t *profileTable) free() {
 	t.cells.free()
+	t.symbols.free()
 	*t = profileTable{}
 }

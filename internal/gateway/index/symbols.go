@@ -1,7 +1,9 @@
 package index
 
 import (
+	"hash/maphash"
 	"strings"
+	"sync"
 )
 
 // symbol is a scope or an audience. Its text is an ordinary string, so a response may keep it after the symbol is freed.
@@ -18,6 +20,40 @@ type symbolTable struct {
 	symbols   slab[symbol]
 	chains    chainTable
 	textBytes int
+}
+
+// sharedTexts has recently added texts of all shards, which mostly have the same. One copy of each stays in the processor's cache, and is
+// one object for the garbage collector. A conflict only causes another copy.
+var (
+	sharedTexts     [1 << 15]string
+	sharedTextMutex sync.Mutex
+	sharedTextSeed  = maphash.MakeSeed()
+)
+
+// lockSharedSlot returns with sharedTextMutex locked.
+func lockSharedSlot(text string) *string {
+	slot := &sharedTexts[maphash.String(sharedTextSeed, text)%uint64(len(sharedTexts))]
+	sharedTextMutex.Lock()
+	return slot
+}
+
+// shareText returns a copy of text, which other shards may use too.
+func shareText(text string) string {
+	slot := lockSharedSlot(text)
+	defer sharedTextMutex.Unlock()
+	if *slot != text {
+		*slot = strings.Clone(text)
+	}
+	return *slot
+}
+
+// unshareText follows the end of a symbol, so that the table keeps no text alive that no shard is charged for.
+func unshareText(text string) {
+	slot := lockSharedSlot(text)
+	defer sharedTextMutex.Unlock()
+	if *slot == text {
+		*slot = ""
+	}
 }
 
 // measureText is the allocator's size for a text of at most 256 bytes. A shorter one than 16 bytes can keep a block of that size.
@@ -38,7 +74,7 @@ func (t *symbolTable) findOrAdd(text string) uint32 {
 		}
 	}
 	reference, added := t.symbols.allocate()
-	added.text = strings.Clone(text)
+	added.text = shareText(text)
 	t.textBytes += measureText(text)
 	t.chains.add(t, reference, hash)
 	return reference
@@ -51,7 +87,14 @@ func (t *symbolTable) unref(reference uint32) {
 	if target.referenceCount--; target.referenceCount == 0 {
 		t.chains.remove(t, reference)
 		t.textBytes -= measureText(target.text)
+		unshareText(target.text)
 		t.symbols.deallocate(reference)
+	}
+}
+
+func (t *symbolTable) free() {
+	for _, freed := range t.symbols.iterateValues {
+		unshareText(freed.text)
 	}
 }
 
