@@ -58,6 +58,7 @@ type DB struct {
 	stagedFileCount  atomic.Uint64
 	largeWrites      cpushare.Share
 	space            *spaceGuard
+	spans            *spanPolicy
 	// isReclaimed means that no document has changed since ReclaimDocuments began.
 	isReclaimed atomic.Bool
 	// unflushedBytes is the result of CountUnflushedBytes.
@@ -76,6 +77,8 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db.installBlobGuard()
 	db.space = installSpaceGuard(options, pebbleOptions)
 	db.watchFlushes()
+	db.spans = newSpanPolicy(options.MemTableBytes)
+	pebbleOptions.Experimental.SpanPolicyFunc = db.spans.findSpan
 	err := db.checkFilesExist()
 	if err == nil {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)
@@ -164,6 +167,7 @@ func (db *DB) RemoveShard(shard uint32) error {
 	if err := db.pebble.Excise(context.Background(), getShardSpan(shard)); err != nil {
 		return fmt.Errorf("remove state: shard=%d: %w", shard, err)
 	}
+	db.spans.removeShard(shard)
 	return nil
 }
 

@@ -22,8 +22,8 @@ const (
 	bloomBitsPerKey     = 10
 	maxCompactionCount  = 8
 	// compactedSublevelCount is how many flushes collect in level 0. A flush has few keys but spans every shard, so
-	// each compaction of level 0 rewrites the whole level below it. See journal/state-database.md.
-	compactedSublevelCount = 6
+	// each compaction of level 0 rewrites the whole level below it. See journal/write-amplification.md.
+	compactedSublevelCount = 12
 )
 
 func buildPebbleOptions(options Options) *pebble.Options {
@@ -36,8 +36,9 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2 * compactedSublevelCount,
-		L0StopWritesThreshold:       36,
-		LBaseMaxBytes:               256 << 20,
+		L0CompactionFileThreshold:   100 * compactedSublevelCount,
+		L0StopWritesThreshold:       4 * compactedSublevelCount,
+		LBaseMaxBytes:               128 << 20,
 		MaxOpenFiles:                openfiles.ReadShares().Database,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), maxCompactionCount)
@@ -45,7 +46,7 @@ func buildPebbleOptions(options Options) *pebble.Options {
 	}
 	result.TargetFileSizes[0] = 4 << 20
 	// Each level-0 sublevel adds a filter probe to every look-up, so compactions run in parallel once they fall behind.
-	result.Experimental.L0CompactionConcurrency = 8
+	result.Experimental.L0CompactionConcurrency = compactedSublevelCount + 2
 	// The debt counts documents, which no compaction rewrites. It is about 1 GB when one compaction keeps up.
 	result.Experimental.CompactionDebtConcurrency = 2 << 30
 	for level := range result.Levels {

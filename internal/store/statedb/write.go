@@ -24,6 +24,7 @@ const minLargeWriteBytes = 64 << 10
 // Write applies the entries' mutations in order and records applied, all atomically. The change is
 // visible on return and durable after the next flush. It blocks while Pebble stalls writes.
 func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.AppliedState) error {
+	db.spans.addShard(shard)
 	mutations, byteCount := collectMutations(entries)
 	if byteCount >= minLargeWriteBytes {
 		db.largeWrites.Acquire()
