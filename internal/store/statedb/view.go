@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
@@ -19,7 +20,10 @@ type View struct {
 	db       *DB
 	shard    uint32
 	iterator *pebble.Iterator
-	key      []byte
+	// markers is nil until a marker is read. A request alternates between markers and other rows, which are in other
+	// files, and an iterator keeps one file of each level open.
+	markers *pebble.Iterator
+	key     []byte
 }
 
 // NewView opens a view. It pins memtables and files until Close.
@@ -42,6 +46,9 @@ func (db *DB) openView(shard uint32, options *pebble.IterOptions) (*View, error)
 func (v *View) Close() {
 	// The iterator's Close only repeats an error that Get has already returned.
 	_ = v.iterator.Close()
+	if v.markers != nil {
+		_ = v.markers.Close()
+	}
 }
 
 // ReadAppliedState returns the state that the rows belong to, or an error that wraps ErrShardNotFound.
@@ -62,17 +69,31 @@ func (v *View) ReadAppliedState() (*storepb.AppliedState, error) {
 
 // Get returns a copy of a row's value.
 func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	iterator, err := v.selectIterator(key)
+	if err != nil {
+		return nil, false, fmt.Errorf("read row: shard=%d: %w", v.shard, err)
+	}
 	v.key = appendKey(v.key[:0], v.shard, key)
 	// With Pebble's default comparer a prefix is a whole key, so this matches only the key itself.
-	if found = v.iterator.SeekPrefixGE(v.key); found {
-		value, err = v.iterator.ValueAndErr()
+	if found = iterator.SeekPrefixGE(v.key); found {
+		value, err = iterator.ValueAndErr()
 	} else {
-		err = v.iterator.Error()
+		err = iterator.Error()
 	}
 	if err != nil {
 		return nil, false, v.db.failIfUnreadable(fmt.Errorf("read row: shard=%d: %w", v.shard, err))
 	}
 	return bytes.Clone(value), found, nil
+}
+
+func (v *View) selectIterator(key []byte) (iterator *pebble.Iterator, err error) {
+	if len(key) == 0 || logentry.KindOf(key) != logentry.KindTokenMarker {
+		return v.iterator, nil
+	}
+	if v.markers == nil {
+		v.markers, err = v.iterator.Clone(pebble.CloneOptions{})
+	}
+	return v.markers, err
 }
 
 // Scan visits the rows in [start, end) in key order until visit returns false. An empty bound is
