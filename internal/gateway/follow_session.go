@@ -63,6 +63,9 @@ func newSession(gateway *Gateway, storeID uint64, zone string) *session {
 	return created
 }
 
+// needsAcknowledgements reports whether a release may wait for this gateway. None waits for one that requests no lease.
+func (s *session) needsAcknowledgements() bool { return !s.gateway.options.DisableLeases }
+
 // computeRequestDelay returns how long a write or grant request may wait for another frame to the store.
 func (s *session) computeRequestDelay() time.Duration {
 	interval := time.Duration(s.fanOutInterval.Load())

@@ -43,8 +43,9 @@ func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, mess
 		Released: freshness.Position{Sequence: message.GetReleasedSequence(), Hash: message.GetReleasedHash()},
 	})
 	if s.holder.Received() > received {
-		s.receivedHash = message.GetThroughHash()
-		s.scheduleMessage()
+		if s.receivedHash = message.GetThroughHash(); source.needsAcknowledgements() {
+			s.scheduleMessage()
+		}
 	}
 	return nil
 }
@@ -134,7 +135,7 @@ func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, n
 		case leader == nil || leader.session != target:
 			return
 		case leader.isSubscribed:
-			if received := s.holder.Received(); received > leader.acknowledged {
+			if received := s.holder.Received(); received > leader.acknowledged && target.needsAcknowledgements() {
 				message.Acknowledgements = append(message.Acknowledgements,
 					&nodepb.Acknowledgement{Shard: s.number, HolderId: holderID, ReceivedSequence: received})
 			}
