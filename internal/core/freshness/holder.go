@@ -183,6 +183,7 @@ func (h *Holder[Change]) Tick(now Instant) {
 		}
 	}
 	h.observeTime(now)
+	h.probes.settledBase, h.probes.tickBase = h.probes.tickBase, h.base
 	g := &h.grants
 	g.isDue = g.isDue || now.Monotonic-g.last.sendTime.Monotonic >= g.renewalInterval
 	lacksRequest := func(bounds *waiterBounds) bool { return bounds.maxFirstRequest > g.last.number }

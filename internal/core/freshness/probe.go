@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -34,6 +35,8 @@ type probeState[Change any] struct {
 	// Since then, changeCount entries and changes have arrived, and a voter may have refused.
 	changeCount uint64
 	hasRefusal  bool
+	// tickBase is the holder's base at the last tick, and settledBase that at the one before. Neither precedes the subscription.
+	tickBase, settledBase Position
 	// firstNumber is the lowest number that a probe of this subscription can have.
 	firstNumber uint64
 	// reports has the last reply of each store, unless that was a refusal.
@@ -60,10 +63,17 @@ type proof struct {
 	floor, through uint64
 }
 
-// NeedsProbe reports whether the next round should carry a new probe. A voter may have refused because it has discarded the old base.
+// NeedsProbe reports whether the next round should carry a new probe.
 func (h *Holder[Change]) NeedsProbe() bool {
 	p := &h.probes
-	return !h.isClosed && (p.isDue || p.base != h.base && (p.hasRefusal || p.changeCount >= maxChangesPerProbe))
+	return !h.isClosed && (p.isDue || h.needsNewestBase() || p.changeCount >= maxChangesPerProbe && p.base.Sequence < p.settledBase.Sequence)
+}
+
+// needsNewestBase reports whether a voter may have refused because it has discarded the probe's base. One that refuses a
+// recent base, while a majority does not, has probably not received it yet, and would lack a newer one too.
+func (h *Holder[Change]) needsNewestBase() bool {
+	p := &h.probes
+	return p.hasRefusal && p.base != h.base && (p.base.Sequence < p.settledBase.Sequence || p.findQuorum(math.MinInt64) == 0)
 }
 
 // AwaitsRound reports whether a query waits that ObserveRound may answer.
@@ -75,11 +85,18 @@ func (h *Holder[Change]) NeedsRound(now Instant) bool {
 	return h.AwaitsRound() || h.isGrantOverdue(now, maxRenewalInterval)
 }
 
-// CreateProbe returns a probe for all voters, which replaces the last one.
+// CreateProbe returns a probe for all voters, which replaces the last one. Its base is at least one tick old if possible, because
+// the voters that a commit did not need may lack a newer one.
 func (h *Holder[Change]) CreateProbe() Probe {
+	p := &h.probes
+	if p.isDue || h.needsNewestBase() {
+		p.base = h.base
+	} else if p.base.Sequence < p.settledBase.Sequence {
+		p.base = p.settledBase
+	}
 	h.lastProbeNumber++
-	h.probes.isDue, h.probes.base, h.probes.changeCount, h.probes.hasRefusal = false, h.base, 0, false
-	return Probe{Holder: h.id, Number: h.lastProbeNumber, Base: h.base, Term: h.term, Received: h.known}
+	p.isDue, p.changeCount, p.hasRefusal = false, 0, false
+	return Probe{Holder: h.id, Number: h.lastProbeNumber, Base: p.base, Term: h.term, Received: h.known}
 }
 
 // HasLogThrough reports whether ReceiveProbeReply would ignore the changes of a log with this end.
@@ -109,6 +126,7 @@ func (h *Holder[Change]) ReceiveProbeReply(link *Link, reply ProbeReply[Change])
 		h.extendLog(reply.Changes, reply.LastSequence)
 	}
 	h.probes.putReport(received, h.term)
+	h.probes.hasRefusal = h.probes.hasRefusal && h.probes.lacksVoter()
 }
 
 // removeReport removes the report of the link's store, which may have come from an earlier link.

@@ -132,6 +132,8 @@ func TestProbeIsReplacedAfterManyChangesOrARefusal(t *testing.T) {
 	releaseThrough(1)
 	require.False(t, holder.NeedsProbe())
 	releaseThrough(1000)
+	holder.Tick(freshness.Instant{})
+	holder.Tick(freshness.Instant{})
 	require.True(t, holder.NeedsProbe())
 
 	voters.probe = holder.CreateProbe()
@@ -139,6 +141,39 @@ func TestProbeIsReplacedAfterManyChangesOrARefusal(t *testing.T) {
 	require.False(t, holder.NeedsProbe(), "the same base would be refused again")
 	releaseThrough(1001)
 	require.True(t, holder.NeedsProbe(), "the voter does not repeat its refusal")
+}
+
+func TestProbeKeepsABaseThatATrailingVoterHas(t *testing.T) {
+	holder, configuration := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), []uint64{1, 2, 3}
+	voters := newScriptedVoters(holder)
+	releaseThrough := func(sequence uint64) {
+		holder.Receive(freshness.Update[change]{After: holder.Received(), Through: sequence, Released: freshness.Position{Sequence: sequence}})
+	}
+	for _, sequence := range []uint64{1000, 2000} {
+		require.False(t, holder.NeedsProbe(), "sequence=%d", sequence)
+		releaseThrough(sequence)
+		holder.Tick(freshness.Instant{})
+	}
+	require.True(t, holder.NeedsProbe())
+	voters.probe = holder.CreateProbe()
+	require.EqualValues(t, 1000, voters.probe.Base.Sequence)
+	require.EqualValues(t, 2000, voters.probe.Received)
+
+	voters.answerRound(buildReply(1, configuration, nil))
+	voters.answerRound(buildReply(2, configuration, nil))
+	voters.answerRound(buildRefusal(3))
+	require.False(t, holder.NeedsProbe(), "the voter may not have received the base yet")
+	holder.Tick(freshness.Instant{})
+	require.True(t, holder.NeedsProbe(), "the voter may have discarded the base")
+	voters.answerRound(buildReply(3, configuration, nil))
+	require.False(t, holder.NeedsProbe(), "the voter has caught up")
+
+	releaseThrough(2001)
+	voters.answerRound(buildRefusal(1))
+	require.EqualValues(t, 2001, holder.CreateProbe().Base.Sequence, "a change of the configuration may follow any earlier base")
+	releaseThrough(2002)
+	holder.Subscribe(1)
+	require.EqualValues(t, 2002, holder.CreateProbe().Base.Sequence, "the voters must confirm the base of a subscription")
 }
 
 func TestIncompleteResponseDoesNotCount(t *testing.T) {

@@ -59,7 +59,7 @@ type Grant struct {
 type Probe struct {
 	Holder HolderID
 	Number uint64
-	// Base is the position of the holder's table. A voter replies only if its log continues it.
+	// Base is a position that the holder's table has had in this subscription. A voter replies only if its log continues it.
 	Base Position
 	// The holder also has the log of Term's leader through Received.
 	Term, Received uint64
