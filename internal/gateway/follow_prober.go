@@ -21,6 +21,11 @@ const (
 	// minBusyRoundSpacing applies while the event loop is busy. Checks then also wait for a runner,
 	// and fewer rounds shorten that wait. See journal/fleet-capacity.md.
 	minBusyRoundSpacing = 400 * time.Microsecond
+	// Rounds are also far enough apart that maxMessagesInFlight are unanswered, unless fewer than minRoundsInFlight would then
+	// overlap. A network or store that their packets slow down so gets fewer. See journal/probe-messages.md.
+	maxMessagesInFlight = 18
+	minRoundsInFlight   = 3
+	maxAdaptiveSpacing  = 5 * time.Millisecond
 )
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
@@ -31,19 +36,19 @@ type prober struct {
 	gateway *Gateway
 	// outdated has the shards whose probe the next round replaces, and waiting those at which a query awaits a round.
 	outdated, waiting shardSet
-	// voterSets has the distinct placements.
-	voterSets atomic.Pointer[[][]*probeStream]
+	// layout is nil until the first topology.
+	layout atomic.Pointer[probeLayout]
 	// responseTime is like shard.messageTime, for the responses to rounds, which concern every shard.
 	responseTime atomic.Pointer[clock.Interval]
 	// leaseEndTime is a monotonic time after which no shard has a lease.
 	leaseEndTime atomic.Int64
 
-	omittableZones atomic.Pointer[[]omittableZone]
 	// A round omits a zone only if it is sent by rotationDeadline. hasOmittedZone describes the last round.
 	rotationDeadline atomic.Int64
 	hasOmittedZone   atomic.Bool
-	// roundCount belongs to SendRound.
+	// roundCount and spacing, which follows the last round, belong to SendRound.
 	roundCount int
+	spacing    time.Duration
 	// eventLoop is set before the first round, and may be nil.
 	eventLoop *poller.Poller
 }
@@ -61,7 +66,7 @@ func (p *prober) ReadTime() time.Duration { return p.gateway.options.Clock.Monot
 func (p *prober) SendRound(now time.Duration) time.Duration {
 	sessions := p.gateway.getSessions()
 	p.replaceOutdatedProbes(sessions)
-	omitted := p.selectOmittedStreams(now)
+	omitted, duration := p.planRound(sessions, now)
 	var local *probeStream
 	messageCount := 0
 	for _, target := range sessions {
@@ -76,23 +81,38 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	}
 	p.gateway.metrics.probeRounds.Inc()
 	p.gateway.metrics.probeMessages.Add(float64(messageCount))
-	spacing := max(minRoundSpacing, time.Duration(messageCount)*spacingPerMessage)
-	if p.eventLoop.IsBusy() {
-		spacing = max(spacing, minBusyRoundSpacing)
+	if p.spacing = computeRoundSpacing(messageCount, duration); p.spacing < minBusyRoundSpacing && p.eventLoop.IsBusy() {
+		p.spacing = minBusyRoundSpacing
 	}
-	p.rotationDeadline.Store(int64(now + spacing + maxRotationGap))
-	return spacing
+	p.rotationDeadline.Store(int64(now + p.spacing + maxRotationGap))
+	return p.spacing
 }
 
-func (p *prober) selectOmittedStreams(now time.Duration) (omitted []*probeStream) {
-	if zones := p.omittableZones.Load(); zones != nil && len(*zones) > 1 && int64(now) <= p.rotationDeadline.Load() {
-		if zone := &(*zones)[p.roundCount%len(*zones)]; zone.isRedundant(now) {
-			omitted = zone.inside
+// computeRoundSpacing takes the number of a round's messages to other processes, and its expected duration.
+func computeRoundSpacing(messageCount int, duration time.Duration) time.Duration {
+	adaptiveSpacing := min(duration*time.Duration(messageCount)/maxMessagesInFlight, duration/minRoundsInFlight, maxAdaptiveSpacing)
+	return max(minRoundSpacing, time.Duration(messageCount)*spacingPerMessage, adaptiveSpacing)
+}
+
+// planRound returns the stores that a round omits if it is sent now, and its expected duration with all stores.
+func (p *prober) planRound(sessions map[uint64]*session, now time.Duration) (omitted []*probeStream, duration time.Duration) {
+	layout := p.layout.Load()
+	if layout == nil {
+		return nil, 0
+	}
+	for _, target := range sessions {
+		target.probes.expectedRoundTrip = target.probes.estimateRoundTrip(now)
+	}
+	duration, _ = estimateRoundDuration(layout.voterSets, nil)
+	if zones := layout.omittableZones; len(zones) > 1 && int64(now) <= p.rotationDeadline.Load() {
+		candidates := zones[p.roundCount%len(zones)].streams
+		if longer, isComplete := estimateRoundDuration(layout.voterSets, candidates); isComplete && longer <= duration+max(maxOmissionDelay, p.spacing/2) {
+			omitted = candidates
 		}
 	}
 	p.roundCount++
 	p.hasOmittedZone.Store(len(omitted) > 0)
-	return omitted
+	return omitted, duration
 }
 
 // lacksFollowingRound reports whether the last round has omitted a zone, and no other has followed in time.
@@ -137,15 +157,14 @@ func (p *prober) observeTopology(current *nodepb.Topology) {
 			voterSets = append(voterSets, voters)
 		}
 	}
-	p.voterSets.Store(&voterSets)
-	p.omittableZones.Store(new(listOmittableZones(voterSets, p.gateway.options.Zone)))
+	p.layout.Store(&probeLayout{voterSets: voterSets, omittableZones: listOmittableZones(voterSets, p.gateway.options.Zone)})
 	p.replaceAllProbes()
 }
 
 // observeResponse continues the requests that a store's response may have proven. It reports whether a shard had any.
 func (p *prober) observeResponse() (hadWaitingShard bool) {
-	if voterSets := p.voterSets.Load(); voterSets != nil {
-		p.barrier.ObserveProgress(barrier.ComputeProgress(*voterSets))
+	if layout := p.layout.Load(); layout != nil {
+		p.barrier.ObserveProgress(barrier.ComputeProgress(layout.voterSets))
 	}
 	for number := range p.waiting.listMembers() {
 		target := p.gateway.getShards()[number]

@@ -13,12 +13,20 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 )
 
+const (
+	roundTripAverageWeight = 8
+	// No round relies on a store whose response is maxResponseDelay later than twice its usual round trip.
+	maxResponseDelay = 10 * time.Millisecond
+)
+
 // probeStream is a session's ProbeLogs call. It is always open, because a failover leaves no time for a handshake.
 type probeStream struct {
 	session *session
 	prober  *prober
 	// call is nil while there is none.
 	call atomic.Pointer[probeCall]
+	// expectedRoundTrip belongs to the sender of rounds.
+	expectedRoundTrip time.Duration
 }
 
 // probeCall is one ProbeLogs call, or its equivalent for the store in this process.
@@ -28,12 +36,20 @@ type probeCall struct {
 	send       func(*nodepb.LogProbeRequest)
 	// hasMissedRound is set if the last round was not sent on this call.
 	hasMissedRound atomic.Bool
-	// roundTrip is that of the last answered round.
+	// roundTrip is a moving average of the answered rounds.
 	roundTrip atomic.Int64
 
 	// The remaining fields belong to the sender of rounds. unsent has the probes that the store lacks, by shard.
 	round  uint64
 	unsent map[uint32]*nodepb.LogProbe
+}
+
+// observeRoundTrip counts at most twice the average, so that the rounds which waited for one stall leave no lasting effect.
+func (c *probeCall) observeRoundTrip(roundTrip time.Duration) {
+	if average := time.Duration(c.roundTrip.Load()); average > 0 {
+		roundTrip = average + (min(roundTrip, 2*average+maxOmissionDelay)-average)/roundTripAverageWeight
+	}
+	c.roundTrip.Store(int64(roundTrip))
 }
 
 func newProbeStream(owner *session) *probeStream {
@@ -53,10 +69,12 @@ func (p *probeStream) GetAnsweredTime() time.Duration {
 	return 0
 }
 
-// estimateRoundTrip returns freshness.Never while there is no call.
+// estimateRoundTrip returns freshness.Never while there is no call, or a response is overdue.
 func (p *probeStream) estimateRoundTrip(now time.Duration) time.Duration {
 	if call := p.call.Load(); call != nil {
-		return max(time.Duration(call.roundTrip.Load()), call.link.MeasureOldestRound(now))
+		if average, age := time.Duration(call.roundTrip.Load()), call.link.MeasureOldestRound(now); age <= 2*average+maxResponseDelay {
+			return max(average, age)
+		}
 	}
 	return freshness.Never
 }
@@ -148,7 +166,7 @@ func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeR
 		return errors.New("store sent more responses to probes than it got requests")
 	}
 	if answeredTime := call.link.GetAnsweredTime(); answeredTime > 0 {
-		call.roundTrip.Store(int64(now.Monotonic - answeredTime))
+		call.observeRoundTrip(now.Monotonic - answeredTime)
 	}
 	needsRound := call.hasMissedRound.Load() || p.prober.lacksFollowingRound(now.Monotonic)
 	if hadWaitingShard := p.prober.observeResponse(); needsRound && (hadWaitingShard || p.prober.barrier.HasWaiters()) {

@@ -73,7 +73,7 @@ func (h *Holder[Change]) NeedsProbe() bool {
 // recent base, while a majority does not, has probably not received it yet, and would lack a newer one too.
 func (h *Holder[Change]) needsNewestBase() bool {
 	p := &h.probes
-	return p.hasRefusal && p.base != h.base && (p.base.Sequence < p.settledBase.Sequence || p.findQuorum(math.MinInt64) == 0)
+	return p.hasRefusal && p.base != h.base && (p.base.Sequence < p.settledBase.Sequence || p.lacksQuorum())
 }
 
 // AwaitsRound reports whether a query waits that ObserveRound may answer.
@@ -126,7 +126,7 @@ func (h *Holder[Change]) ReceiveProbeReply(link *Link, reply ProbeReply[Change])
 		h.extendLog(reply.Changes, reply.LastSequence)
 	}
 	h.probes.putReport(received, h.term)
-	h.probes.hasRefusal = h.probes.hasRefusal && h.probes.lacksVoter()
+	h.probes.hasRefusal = h.probes.hasRefusal && (h.probes.lacksVoter() || h.probes.lacksQuorum())
 }
 
 // removeReport removes the report of the link's store, which may have come from an earlier link.
@@ -181,6 +181,8 @@ func (p *probeState[Change]) selectPeers(reference *report[Change], voters []uin
 func (p *probeState[Change]) lacksVoter() bool {
 	return len(p.reports) == 0 || p.reports[0].peers.count() < len(p.reports[0].Voters)
 }
+
+func (p *probeState[Change]) lacksQuorum() bool { return p.findQuorum(math.MinInt64) == 0 }
 
 // findQuorum returns the reports that hold for a round after arrival, or none unless they include a majority.
 func (p *probeState[Change]) findQuorum(arrival time.Duration) (counted reportSet) {

@@ -57,6 +57,8 @@ type Barrier struct {
 	parked                 []parkedWaiter
 	// A round is due while requestedTime is not before lastSendTime.
 	requestedTime, lastSendTime, nextSendTime time.Duration
+	// spacing is the last result of SendRound.
+	spacing time.Duration
 	// isScheduled is set while the timer runs or a round is being sent.
 	isScheduled bool
 	// anyShardTime is the highest of any Progress. delayedTime is the round that completionTimer will complete, or zero.
@@ -140,7 +142,7 @@ func (b *Barrier) sendRound() {
 	b.mutex.Unlock()
 	spacing := sender.SendRound(now)
 	b.mutex.Lock()
-	b.nextSendTime, b.isScheduled = now+spacing, false
+	b.nextSendTime, b.spacing, b.isScheduled = now+spacing, spacing, false
 	b.requestLocked(b.requestedTime)
 }
 

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// maxShardDelay is how long a round that some shards have completed waits for the others. It may double under load.
+	// A round that some shards have completed waits for the others for maxShardDelay, plus the spacing after which the next
+	// round may replace a slow store. That may double under load.
 	maxShardDelay = 500 * time.Microsecond
 	// maxAwaitedLag is how far the rounds of one set of voters may lag behind those of another before nothing waits for them.
 	// So a shard without a quorum delays no other shard's checks.
@@ -38,7 +39,7 @@ func ComputeProgress[V Voter](voterSets [][]V) (progress Progress) {
 	return progress
 }
 
-// ObserveProgress completes the rounds of all shards now, and those of any shard after maxShardDelay. Resuming a request
+// ObserveProgress completes the rounds of all shards now, and those of any shard after a delay. Resuming a request
 // before its own shard's majority has answered would only move it to the shard's lock.
 func (b *Barrier) ObserveProgress(progress Progress) {
 	if b.complete(progress.AllShardsTime); progress.AnyShardTime > b.GetCompletedTime() {
@@ -52,7 +53,7 @@ func (b *Barrier) ObserveProgress(progress Progress) {
 func (b *Barrier) scheduleCompletionLocked() {
 	if b.delayedTime == 0 && b.anyShardTime > b.GetCompletedTime() && b.sender != nil {
 		b.delayedTime = b.anyShardTime
-		b.completionTimer.Schedule(maxShardDelay)
+		b.completionTimer.Schedule(maxShardDelay + b.spacing)
 	}
 }
 
