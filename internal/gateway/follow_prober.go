@@ -46,9 +46,11 @@ type prober struct {
 	// A round omits a zone only if it is sent by rotationDeadline. hasOmittedZone describes the last round.
 	rotationDeadline atomic.Int64
 	hasOmittedZone   atomic.Bool
-	// roundCount and spacing, which follows the last round, belong to SendRound.
-	roundCount int
-	spacing    time.Duration
+	// Every zone has had a round that was sent at or after allZonesTime, and needs one after leaderRoundTime.
+	allZonesTime, leaderRoundTime atomic.Int64
+	// These belong to SendRound. sendTime and spacing are those of the last round.
+	roundCount        int
+	sendTime, spacing time.Duration
 	// eventLoop is set before the first round, and may be nil.
 	eventLoop *poller.Poller
 }
@@ -85,6 +87,13 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 		p.spacing = minBusyRoundSpacing
 	}
 	p.rotationDeadline.Store(int64(now + p.spacing + maxRotationGap))
+	if len(omitted) == 0 {
+		p.sendTime = now
+	}
+	// Two consecutive rounds never omit the same zone.
+	p.allZonesTime.Store(int64(p.sendTime))
+	p.sendTime = now
+	p.continueLeaderRounds()
 	return p.spacing
 }
 
@@ -113,6 +122,26 @@ func (p *prober) planRound(sessions map[uint64]*session, now time.Duration) (omi
 	p.roundCount++
 	p.hasOmittedZone.Store(len(omitted) > 0)
 	return omitted, duration
+}
+
+// requestLeaderRound makes rounds start after arrival until they have gone to every zone. Each shard's leader then gets one.
+func (p *prober) requestLeaderRound(arrival time.Duration) {
+	storeMaximum(&p.leaderRoundTime, int64(arrival))
+	p.barrier.Request(arrival)
+	p.continueLeaderRounds()
+}
+
+// continueLeaderRounds requests the next round if a zone has had none since leaderRoundTime.
+func (p *prober) continueLeaderRounds() {
+	if p.allZonesTime.Load() <= p.leaderRoundTime.Load() {
+		p.barrier.RequestNext()
+	}
+}
+
+func storeMaximum(target *atomic.Int64, value int64) {
+	for previous := target.Load(); value > previous && !target.CompareAndSwap(previous, value); {
+		previous = target.Load()
+	}
 }
 
 // lacksFollowingRound reports whether the last round has omitted a zone, and no other has followed in time.

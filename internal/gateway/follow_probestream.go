@@ -25,6 +25,8 @@ type probeStream struct {
 	prober  *prober
 	// call is nil while there is none.
 	call atomic.Pointer[probeCall]
+	// roundCount counts the responses since the store's last ping.
+	roundCount atomic.Int64
 	// expectedRoundTrip belongs to the sender of rounds.
 	expectedRoundTrip time.Duration
 }
@@ -154,9 +156,13 @@ func (p *probeStream) receiveResponses(ctx context.Context) error {
 
 func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeResponse) (err error) {
 	source, replies, now := p.session, response.GetReplies(), p.session.gateway.readClocks()
-	p.prober.observeTime(source.boundMessageTime(now, response.GetWallTime()))
+	messageTime := source.boundMessageTime(now, response.GetWallTime())
+	p.prober.observeTime(messageTime)
 	isExpected := call.link.ReceiveResponse(response.GetKnownIncarnations(), func() bool {
 		err = dispatchByShard(source.gateway, replies, func(target *shard, reply *nodepb.ProbeReply) error {
+			if commitTime := reply.GetReleasedCommitTime(); commitTime != 0 {
+				source.gateway.writer.ObserveUpdate(target.number, commitTime, messageTime.Latest)
+			}
 			target.receiveProbeReply(call.link, reply)
 			return nil
 		})
@@ -165,6 +171,7 @@ func (p *probeStream) handleResponse(call *probeCall, response *nodepb.LogProbeR
 	if !isExpected {
 		return errors.New("store sent more responses to probes than it got requests")
 	}
+	p.roundCount.Add(1)
 	if answeredTime := call.link.GetAnsweredTime(); answeredTime > 0 {
 		call.observeRoundTrip(now.Monotonic - answeredTime)
 	}

@@ -27,6 +27,8 @@ const (
 	reconnectInterval = 50 * time.Millisecond
 	// renewalLookahead is the store's interval between pings.
 	renewalLookahead = 40 * time.Millisecond
+	// minDeferringRoundCount is the number of rounds to a store between two pings from which they replace its prompt updates.
+	minDeferringRoundCount = 5
 )
 
 // session is the gateway's Follow stream to one store. It carries the messages of all the shards that
@@ -46,6 +48,8 @@ type session struct {
 	endpoint       *routing.Endpoint
 
 	probes *probeStream
+	// defersUpdates is that of the last answer to a ping.
+	defersUpdates atomic.Bool
 
 	sendSignal chan struct{}
 	mutex      sync.Mutex
@@ -226,6 +230,8 @@ func (s *session) answerPing(ping *nodepb.FollowResponse, now freshness.Instant)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unsent.PingNumber, s.unsent.Busy = ping.GetPingNumber(), s.gateway.metrics.checkRate.isBusy(now.Monotonic)
+	s.unsent.DefersUpdates = s.probes.roundCount.Swap(0) >= minDeferringRoundCount && !s.needsAcknowledgements()
+	s.defersUpdates.Store(s.unsent.GetDefersUpdates())
 	s.unsent.FanOutInterval = int64(fanout.ComputeInterval(len(s.gateway.getSessions()), runtime.GOMAXPROCS(0)))
 }
 

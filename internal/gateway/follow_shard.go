@@ -270,7 +270,7 @@ func (s *shard) submitLocked(arrival freshness.Instant, sendTime int64, submitte
 	if s.holder.Submit(arrival, sendTime, submitted); !s.holder.AwaitsRound() {
 		return
 	}
-	if s.prober.barrier.Request(arrival.Monotonic); s.prober.barrier.IsFailing() {
+	if s.prober.requestLeaderRound(arrival.Monotonic); s.prober.barrier.IsFailing() {
 		s.holder.RequestGrant(arrival)
 	}
 }
@@ -284,7 +284,14 @@ func (s *shard) submitBarrier(arrival freshness.Instant, submitted query) {
 
 // awaitRelease is freshness.Holder.AwaitRelease under the shard's lock.
 func (s *shard) awaitRelease(now freshness.Instant, sequence uint64, submitted query) {
-	if !s.updateHolderForCaller(func() { s.holder.AwaitRelease(now, sequence, submitted) }) {
+	isLoaded := s.updateHolderForCaller(func() {
+		s.holder.AwaitRelease(now, sequence, submitted)
+		// The leader may expect a round to fetch the release.
+		if leader := s.leader.Load(); leader != nil && leader.session.defersUpdates.Load() && s.holder.AwaitsRelease() {
+			s.prober.requestLeaderRound(now.Monotonic)
+		}
+	})
+	if !isLoaded {
 		submitted.Refuse()
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 
+	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
@@ -13,9 +14,13 @@ func (g *Gateway) ListReceivedPositions() map[uint32]*logentry.Position {
 	for _, listed := range g.getShards() {
 		listed.mutex.RLock()
 		if listed.holder != nil {
-			position := &logentry.Position{Sequence: listed.holder.Received()}
-			if listed.receivedHash != 0 {
-				position.Hash = binary.LittleEndian.AppendUint64(nil, listed.receivedHash)
+			newest := freshness.Position{Sequence: listed.holder.Received(), Hash: listed.receivedHash}
+			if base := listed.holder.Base(); base.Sequence > newest.Sequence {
+				newest = base
+			}
+			position := &logentry.Position{Sequence: newest.Sequence}
+			if newest.Hash != 0 {
+				position.Hash = binary.LittleEndian.AppendUint64(nil, newest.Hash)
 			}
 			positions[listed.number] = position
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/gateway/index"
@@ -22,12 +24,17 @@ func (s *shard) isSubscribedTo(source *session) bool {
 
 // receiveUpdate consumes a part of the validity stream.
 func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, messageTime clock.Interval) error {
-	changes, err := decodeChanges(message.GetChanges())
+	// The voters may have reported the changes. The others are decoded outside the lock.
+	known := s.readKnownSequence()
+	changes, err := decodeChanges(message.GetChanges(), known)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.holder == nil || !s.isSubscribedTo(source) {
 		return nil
+	}
+	if s.holder.GetKnownSequence() < known {
+		changes, err = decodeChanges(message.GetChanges(), 0)
 	}
 	if err != nil || message.GetSnapshotRequired() {
 		s.isSnapshotTooOld.Store(s.holder.Base().Sequence == s.snapshotSequence)
@@ -50,9 +57,9 @@ func (s *shard) receiveUpdate(source *session, message *nodepb.ShardUpdate, mess
 	return nil
 }
 
-// decodeChanges decodes a nodepb.ValidityChanges. The result aliases it.
-func decodeChanges(encoded []byte) (decoded []freshness.SequencedChange[*index.Change], err error) {
-	if len(encoded) == 0 {
+// decodeChanges decodes the entries of a nodepb.ValidityChanges that follow the sequence after. The result aliases encoded.
+func decodeChanges(encoded []byte, after uint64) (decoded []freshness.SequencedChange[*index.Change], err error) {
+	if encoded = skipChanges(encoded, after); len(encoded) == 0 {
 		return nil, nil
 	}
 	var entries nodepb.ValidityChanges
@@ -69,6 +76,32 @@ func decodeChanges(encoded []byte) (decoded []freshness.SequencedChange[*index.C
 		}
 	}
 	return decoded, nil
+}
+
+// skipChanges removes the leading entries through sequence. It stops at one that does not start with its sequence.
+func skipChanges(encoded []byte, sequence uint64) []byte {
+	const changesTag, sequenceTag = byte(1<<3 | protowire.BytesType), byte(1<<3 | protowire.VarintType)
+	for len(encoded) > 0 && encoded[0] == changesTag {
+		entry, size := protowire.ConsumeBytes(encoded[1:])
+		if len(entry) == 0 || entry[0] != sequenceTag {
+			break
+		}
+		if found, foundSize := protowire.ConsumeVarint(entry[1:]); foundSize < 0 || found > sequence {
+			break
+		}
+		encoded = encoded[1+size:]
+	}
+	return encoded
+}
+
+// readKnownSequence returns freshness.Holder.GetKnownSequence, or zero.
+func (s *shard) readKnownSequence() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.holder == nil {
+		return 0
+	}
+	return s.holder.GetKnownSequence()
 }
 
 func (s *shard) receiveGrant(source *session, message *nodepb.Grant, messageTime clock.Interval) {
@@ -93,20 +126,25 @@ func (s *shard) receiveProbeReply(link *freshness.Link, message *nodepb.ProbeRep
 		Holder: freshness.HolderID(message.GetHolderId()), Number: message.GetNumber(),
 		IsRefused: len(message.GetVoters()) == 0, Voters: message.GetVoters(), OutgoingVoters: message.GetOutgoingVoters(),
 		LastTerm: message.GetLastTerm(), LastSequence: message.GetLastSequence(), After: message.GetAfterSequence(),
-		ReleasedFloor: message.GetReleasedFloor(),
+		ReleasedFloor: message.GetReleasedFloor(), Released: freshness.Position{Sequence: message.GetReleasedSequence(), Hash: message.GetReleasedHash()},
 	}
 	s.updateHolder(func() {
 		// The stream or another voter has usually delivered the changes.
-		if !s.holder.HasLogThrough(reply.LastTerm, reply.LastSequence) {
-			var err error
-			reply.Changes, err = decodeChanges(message.GetChanges())
-			reply.IsRefused = reply.IsRefused || err != nil
+		var known uint64
+		if reply.LastTerm == s.holder.Term() {
+			known = s.holder.GetKnownSequence()
 		}
+		var err error
+		reply.Changes, err = decodeChanges(message.GetChanges(), known)
+		reply.IsRefused = reply.IsRefused || err != nil
 		if !reply.IsRefused && (!slices.Equal(s.voters, reply.Voters) || !slices.Equal(s.outgoingVoters, reply.OutgoingVoters)) {
 			s.voters, s.outgoingVoters = reply.Voters, reply.OutgoingVoters
 			s.replaceProbe(s.holder)
 		}
-		s.holder.ReceiveProbeReply(link, reply)
+		base := s.holder.Base()
+		if s.holder.ReceiveProbeReply(link, reply); s.holder.Base() != base {
+			s.observed.latestCommitTime = max(s.observed.latestCommitTime, message.GetReleasedCommitTime())
+		}
 	})
 }
 

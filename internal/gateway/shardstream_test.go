@@ -50,7 +50,7 @@ func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 	target.receiveProbeReply(laggingVoter, &nodepb.ProbeReply{
 		HolderId: holderID, Number: target.createProbe(new([]uint64)).GetNumber(), Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: lastSequence,
 	})
-	require.True(t, target.holder.HasLogThrough(1, lastSequence))
+	require.EqualValues(t, lastSequence, target.holder.GetKnownSequence())
 	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: announceTerm(3), Grants: grants}))
 	require.Empty(t, waiting.answeredBases)
 

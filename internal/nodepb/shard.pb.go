@@ -2421,6 +2421,9 @@ type FollowRequest struct {
 	FanOutInterval int64 `protobuf:"varint,8,opt,name=fan_out_interval,json=fanOutInterval,proto3" json:"fan_out_interval,omitempty"`
 	// Set with ping_number if the gateway could not answer its checks without its leases.
 	Busy bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	// Set with ping_number if the gateway requests no lease, and sends this store frequent rounds of probes. Their replies carry the
+	// changes and releases, so updates may wait for the next ping.
+	DefersUpdates bool `protobuf:"varint,10,opt,name=defers_updates,json=defersUpdates,proto3" json:"defers_updates,omitempty"`
 	// Set with witness_store_id: the witness's incarnation, and the highest one of the called store that it knows.
 	WitnessIncarnation uint64 `protobuf:"fixed64,20,opt,name=witness_incarnation,json=witnessIncarnation,proto3" json:"witness_incarnation,omitempty"`
 	LeaderIncarnation  uint64 `protobuf:"fixed64,21,opt,name=leader_incarnation,json=leaderIncarnation,proto3" json:"leader_incarnation,omitempty"`
@@ -2510,6 +2513,13 @@ func (x *FollowRequest) GetFanOutInterval() int64 {
 func (x *FollowRequest) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *FollowRequest) GetDefersUpdates() bool {
+	if x != nil {
+		return x.DefersUpdates
 	}
 	return false
 }
@@ -2762,8 +2772,12 @@ type ProbeReply struct {
 	AfterSequence uint64 `protobuf:"varint,9,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// Zero unless the store leads last_term.
 	ReleasedFloor uint64 `protobuf:"varint,10,opt,name=released_floor,json=releasedFloor,proto3" json:"released_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A released entry, with its logentry.ShortenHash and commit time. Zero unless the store leads last_term.
+	ReleasedSequence   uint64 `protobuf:"varint,11,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
+	ReleasedHash       uint64 `protobuf:"fixed64,12,opt,name=released_hash,json=releasedHash,proto3" json:"released_hash,omitempty"`
+	ReleasedCommitTime int64  `protobuf:"varint,13,opt,name=released_commit_time,json=releasedCommitTime,proto3" json:"released_commit_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -2862,6 +2876,27 @@ func (x *ProbeReply) GetAfterSequence() uint64 {
 func (x *ProbeReply) GetReleasedFloor() uint64 {
 	if x != nil {
 		return x.ReleasedFloor
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetReleasedSequence() uint64 {
+	if x != nil {
+		return x.ReleasedSequence
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetReleasedHash() uint64 {
+	if x != nil {
+		return x.ReleasedHash
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetReleasedCommitTime() int64 {
+	if x != nil {
+		return x.ReleasedCommitTime
 	}
 	return 0
 }
@@ -3819,7 +3854,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"packedRows\x12Q\n" +
 	"\x0fdiscontinuities\x18\b \x01(\v2'.tessaly.logentry.v1.DiscontinuitiesRowR\x0fdiscontinuities\x12\x18\n" +
 	"\achecked\x18\t \x01(\bR\achecked\x12,\n" +
-	"\x12omits_expired_rows\x18\x14 \x01(\bR\x10omitsExpiredRows\"\x9a\x04\n" +
+	"\x12omits_expired_rows\x18\x14 \x01(\bR\x10omitsExpiredRows\"\xc1\x04\n" +
 	"\rFollowRequest\x12A\n" +
 	"\rlease_returns\x18\x01 \x03(\v2\x1c.tessaly.node.v1.LeaseReturnR\fleaseReturns\x12C\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1d.tessaly.node.v1.SubscriptionR\rsubscriptions\x12L\n" +
@@ -3829,7 +3864,9 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\vping_number\x18\a \x01(\x04R\n" +
 	"pingNumber\x12(\n" +
 	"\x10fan_out_interval\x18\b \x01(\x03R\x0efanOutInterval\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busy\x12/\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x12%\n" +
+	"\x0edefers_updates\x18\n" +
+	" \x01(\bR\rdefersUpdates\x12/\n" +
 	"\x13witness_incarnation\x18\x14 \x01(\x06R\x12witnessIncarnation\x12-\n" +
 	"\x12leader_incarnation\x18\x15 \x01(\x06R\x11leaderIncarnationJ\x04\b\x06\x10\a\"\xd8\x01\n" +
 	"\bLogProbe\x12\x14\n" +
@@ -3850,7 +3887,7 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc6\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -3863,7 +3900,10 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\achanges\x18\b \x01(\fR\achanges\x12%\n" +
 	"\x0eafter_sequence\x18\t \x01(\x04R\rafterSequence\x12%\n" +
 	"\x0ereleased_floor\x18\n" +
-	" \x01(\x04R\rreleasedFloor\"\xc4\x01\n" +
+	" \x01(\x04R\rreleasedFloor\x12+\n" +
+	"\x11released_sequence\x18\v \x01(\x04R\x10releasedSequence\x12#\n" +
+	"\rreleased_hash\x18\f \x01(\x06R\freleasedHash\x120\n" +
+	"\x14released_commit_time\x18\r \x01(\x03R\x12releasedCommitTime\"\xc4\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +

@@ -2454,6 +2454,16 @@ func (m *FollowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.DefersUpdates {
+		i--
+		if m.DefersUpdates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Busy {
 		i--
 		if m.Busy {
@@ -2752,6 +2762,22 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedCommitTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCommitTime))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ReleasedHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleasedHash))
+		i--
+		dAtA[i] = 0x61
+	}
+	if m.ReleasedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedSequence))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ReleasedFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedFloor))
@@ -4491,6 +4517,9 @@ func (m *FollowRequest) SizeVT() (n int) {
 	if m.Busy {
 		n += 2
 	}
+	if m.DefersUpdates {
+		n += 2
+	}
 	if m.WitnessIncarnation != 0 {
 		n += 10
 	}
@@ -4617,6 +4646,15 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.ReleasedFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedFloor))
+	}
+	if m.ReleasedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedSequence))
+	}
+	if m.ReleasedHash != 0 {
+		n += 9
+	}
+	if m.ReleasedCommitTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCommitTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10860,6 +10898,26 @@ func (m *FollowRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersUpdates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersUpdates = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessIncarnation", wireType)
@@ -11663,6 +11721,54 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedSequence", wireType)
+			}
+			m.ReleasedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedHash", wireType)
+			}
+			m.ReleasedHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleasedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCommitTime", wireType)
+			}
+			m.ReleasedCommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCommitTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19122,6 +19228,26 @@ func (m *FollowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersUpdates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersUpdates = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessIncarnation", wireType)
@@ -19922,6 +20048,54 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedSequence", wireType)
+			}
+			m.ReleasedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedHash", wireType)
+			}
+			m.ReleasedHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleasedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCommitTime", wireType)
+			}
+			m.ReleasedCommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCommitTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

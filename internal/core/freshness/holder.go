@@ -98,6 +98,10 @@ func (h *Holder[Change]) Term() uint64 { return h.term }
 // Received returns the sequence to acknowledge to the leader of Term.
 func (h *Holder[Change]) Received() uint64 { return h.received }
 
+// GetKnownSequence returns the sequence through which the holder has the log of Term's leader. It ignores those changes until
+// the next Subscribe.
+func (h *Holder[Change]) GetKnownSequence() uint64 { return h.known }
+
 // Subscribe starts a stream from the leader of term, which must continue Base. It returns false for an earlier term
 // than the last one. Afterwards the caller passes Receive only that term's updates.
 func (h *Holder[Change]) Subscribe(term uint64) bool {
@@ -131,16 +135,21 @@ func (h *Holder[Change]) Receive(update Update[Change]) bool {
 	if update.After > h.received {
 		return false
 	}
-	h.released = max(h.released, update.Released.Sequence)
-	h.changes.release(h.released)
+	h.release(update.Released)
 	h.extendLog(update.Changes, update.Through)
 	h.probes.changeCount += update.Through - update.After + uint64(len(update.Changes))
 	h.received = max(h.received, update.Through)
-	if update.Released.Sequence > h.base.Sequence {
-		h.base = update.Released
-	}
 	h.advance(0, noFloor)
 	return true
+}
+
+// release takes an entry of the log of Term's leader. The holder must know the log through it before the next query.
+func (h *Holder[Change]) release(released Position) {
+	h.released = max(h.released, released.Sequence)
+	h.changes.release(h.released)
+	if released.Sequence > h.base.Sequence {
+		h.base = released
+	}
 }
 
 // extendLog takes changes of the log of Term's leader. They start at or before the known sequence, and end at through.

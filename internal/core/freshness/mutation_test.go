@@ -89,6 +89,9 @@ var mutants = []mutant{
 	{"rule 20, floor omits a promise", "leader.go", "l.released, l.promised)", "l.released)"},
 	{"rule 20, promise during a lease", "leader.go", "if len(l.roster.Holders) > 0 {", "if false {"},
 	{"rule 20, promise releases an uncommitted entry", "leader.go", "l.promised = max(l.promised, sequence)", "l.released = max(l.released, sequence)"},
+	{"rule 22, release from another term's leader", "probe.go", "reply.LastTerm == h.term && reply.Released", "reply.Released"},
+	{"rule 22, release of changes that the holder lacks", "probe.go", " && reply.Released.Sequence <= h.known", ""},
+	{"rule 22, reported log taken as released", "probe.go", "h.release(reply.Released)", "h.release(Position{Sequence: h.known})"},
 }
 
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires

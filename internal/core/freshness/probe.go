@@ -79,6 +79,9 @@ func (h *Holder[Change]) needsNewestBase() bool {
 // AwaitsRound reports whether a query waits that ObserveRound may answer.
 func (h *Holder[Change]) AwaitsRound() bool { return len(h.waiters[awaitsAnyProof].groups) > 0 }
 
+// AwaitsRelease reports whether a query of AwaitRelease waits.
+func (h *Holder[Change]) AwaitsRelease() bool { return len(h.waiters[awaitsRelease].groups) > 0 }
+
 // NeedsRound reports whether the caller should start a round at this tick. Rounds go on while the leader is silent, because
 // they show whether the holder is cut off.
 func (h *Holder[Change]) NeedsRound(now Instant) bool {
@@ -97,11 +100,6 @@ func (h *Holder[Change]) CreateProbe() Probe {
 	h.lastProbeNumber++
 	p.isDue, p.changeCount, p.hasRefusal = false, 0, false
 	return Probe{Holder: h.id, Number: h.lastProbeNumber, Base: p.base, Term: h.term, Received: h.known}
-}
-
-// HasLogThrough reports whether ReceiveProbeReply would ignore the changes of a log with this end.
-func (h *Holder[Change]) HasLogThrough(lastTerm, lastSequence uint64) bool {
-	return lastTerm == h.term && lastSequence <= h.known
 }
 
 // ReceiveProbeReply consumes a reply during link.ReceiveResponse. A call of ObserveRound must follow that.
@@ -127,6 +125,11 @@ func (h *Holder[Change]) ReceiveProbeReply(link *Link, reply ProbeReply[Change])
 	}
 	h.probes.putReport(received, h.term)
 	h.probes.hasRefusal = h.probes.hasRefusal && (h.probes.lacksVoter() || h.probes.lacksQuorum())
+	// Rule 22: the table takes a release only with every change before it, and from the leader whose log the holder has.
+	if reply.LastTerm == h.term && reply.Released.Sequence <= h.known && reply.Released.Sequence > h.released {
+		h.release(reply.Released)
+		h.advance(0, noFloor)
+	}
 }
 
 // removeReport removes the report of the link's store, which may have come from an earlier link.
@@ -229,7 +232,8 @@ func (h *Holder[Change]) findProof(arrival time.Duration) (found proof, exists b
 func (h *Holder[Change]) ObserveRound() {
 	h.answerWaiters(awaitsAnyProof, h.hasNewProof, h.tryAnyProof)
 	h.answerWaiters(awaitsGrant, func(*waiterBounds) bool { return false }, h.tryRead)
-	h.grants.isDue = h.grants.isDue || h.hasGroup(awaitsAnyProof, func(bounds *waiterBounds) bool { return bounds.maxBlockedRequest > h.grants.last.number })
+	h.grants.isDue = h.grants.isDue || !h.probes.hasLeaderReport() &&
+		h.hasGroup(awaitsAnyProof, func(bounds *waiterBounds) bool { return bounds.maxBlockedRequest > h.grants.last.number })
 }
 
 // hasNewProof reports whether the responses so far may help a waiter that has not been tried with them.
@@ -243,6 +247,9 @@ func (h *Holder[Change]) hasNewProof(bounds *waiterBounds) bool {
 	found, exists := h.findProof(bounds.minUncomparedArrival)
 	return exists && h.canUseReportedChanges(found)
 }
+
+// hasLeaderReport reports whether the leader answers probes. A round then lowers a floor as a grant would, without a quorum round.
+func (p *probeState[Change]) hasLeaderReport() bool { return p.leaderLink != nil }
 
 func (p *probeState[Change]) hasLeaderFloorSince(arrival time.Duration) bool {
 	return p.leaderLink != nil && p.leaderLink.hasAnsweredSince(arrival)

@@ -89,4 +89,6 @@ type ProbeReply[Change any] struct {
 	Changes []SequencedChange[Change]
 	// ReleasedFloor is Leader.GetReleasedFloor if the voter leads LastTerm, and otherwise zero.
 	ReleasedFloor uint64
+	// Released is an entry that the voter has released as the leader of LastTerm, or zero.
+	Released Position
 }

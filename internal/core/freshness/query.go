@@ -76,8 +76,8 @@ func (h *Holder[Change]) TryAnswer(arrival Instant, sendTime int64, query Query[
 // Submit calls the query's Answer or Refuse exactly once, now or from a later call. arrival is any reading
 // taken after the query arrived. The caller starts a round after it.
 //
-// A query that a pending change blocks asks for a grant at once. The release usually comes as soon, but if a dead lease
-// holder stalls it, the grant lowers the floor below the change.
+// A query that a pending change blocks needs the leader's response to that round, or else asks for a grant at once. The release
+// usually comes as soon, but if a dead lease holder stalls it, either lowers the floor below the change.
 func (h *Holder[Change]) Submit(arrival Instant, sendTime int64, query Query[Change]) {
 	if candidate := h.newWaiter(arrival, sendTime, query, awaitsAnyProof); h.enqueue(arrival, &candidate) {
 		h.requestProof(&candidate)
@@ -127,6 +127,9 @@ func (h *Holder[Change]) requestProof(candidate *waiter[Change]) {
 }
 
 func (h *Holder[Change]) requestLowerFloor(candidate *waiter[Change]) {
+	if candidate.kind == awaitsAnyProof && h.probes.hasLeaderReport() {
+		return
+	}
 	h.grants.isDue = h.grants.isDue || candidate.blockedOn != 0 && candidate.firstRequest > h.grants.last.number
 }
 

@@ -37,7 +37,9 @@ func (w *simulator) answerProbe(voterID uint64, standing *freshness.StandingProb
 	voter, probe := &w.voters[voterID], standing.GetProbe()
 	state := freshness.LogState{IsVouched: true, LastTerm: voter.term, LastIndex: uint64(len(voter.log))}
 	if voter.term%uint64(len(w.voters)) == voterID {
-		state.ReleasedFloor = w.readReleasedFloor(voter.term)
+		if state.ReleasedFloor = w.readReleasedFloor(voter.term); state.ReleasedFloor != 0 {
+			state.Released = min(w.leaders[voter.term-1].released, uint64(len(voter.log)-1))
+		}
 	}
 	isVouched := w.now >= voter.unverifiedUntil
 	if isVouched && standing.IsCurrent(state) {
@@ -52,6 +54,7 @@ func (w *simulator) answerProbe(voterID uint64, standing *freshness.StandingProb
 		return nil
 	}
 	reply.Voters, reply.LastTerm, reply.LastSequence, reply.ReleasedFloor = voterIDs, voter.term, uint64(len(voter.log)-1), state.ReleasedFloor
+	reply.Released = freshness.Position{Sequence: state.Released, Hash: voter.log[state.Released].hash}
 	if voter.term == probe.Term && voter.term != 0 {
 		// The changes may be too large to report.
 		probe.Received = pickOne(w, probe.Received, max(probe.Received, reply.LastSequence))

@@ -5,8 +5,8 @@ package freshness
 type LogState struct {
 	IsVouched bool
 	// LastTerm and LastIndex identify the whole log, and with it the configuration.
-	LastTerm, LastIndex uint64
-	ReleasedFloor       uint64
+	LastTerm, LastIndex     uint64
+	ReleasedFloor, Released uint64
 }
 
 // StandingProbe is a store's memory of one shard on one Link: the last probe, which every round repeats, and what the

@@ -49,6 +49,10 @@ var mutants = []mutant{
 		replace("store/follow/subscription.go", "min(publisher.released, s.sent)", "s.sent"),
 	},
 	{
+		"rule 22, a probe reply reports a proposal as released", "failovers,store-partition", checker.Linearizability,
+		replace("store/follow/publisher.go", "	if isNewRelease {\n		p.publishRelease(released)", "	if true {\n		p.publishRelease(p.tail.last.Sequence)"),
+	},
+	{
 		"rule 13, a voter omits its uncommitted entries", "failovers,store-partition,stall,one-way", checker.Revocation,
 		replace("store/follow/logtail.go", "entry.changes.appendChanges(reply.Changes, start, maxReplyBytes)", "reply.Changes"),
 	},
@@ -81,11 +85,11 @@ var mutants = []mutant{
 	},
 	{
 		"rule 19, a change of the log is not counted", "failovers,stall,one-way,partial-partition", checker.Revocation,
-		replace("raft/multiraft/unapplied.go", "		m.count.Add(1)\n", ""),
+		replace("raft/multiraft/unapplied.go", "		publication.changeCount.Add(1)\n", ""),
 	},
 	{
 		"rule 19, a release is not counted", "stall,delay", checker.Revocation,
-		replace("store/follow/publisher.go", "p.releasedFloor.Swap(floor) != floor", "p.releasedFloor.Swap(floor) != floor && false"),
+		replace("store/follow/publisher.go", "isNewFloor || isNewRelease {", "(isNewFloor || isNewRelease) && false {"),
 	},
 	{
 		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
@@ -176,7 +180,7 @@ var mutants = []mutant{
 	{
 		"rule 14, a voter answers without its unapplied entries", "failovers,store-partition,stall,one-way", checker.Revocation,
 		slices.Concat(
-			replace("raft/multiraft/unapplied.go", " || applied.Index+uint64(len(u.entries)) != r.lastIndex", ""),
+			replace("raft/multiraft/unapplied.go", " && applied.Index+uint64(len(u.entries)) == r.lastIndex", ""),
 			replace("raft/multiraft/unapplied.go", "maxTrackedBytes = 2 << 20", "maxTrackedBytes = 0"),
 		),
 	},
@@ -186,7 +190,7 @@ var mutants = []mutant{
 	},
 	{
 		"rule 17, a leader reports less than it has released", "stall,delay", checker.Revocation,
-		replace("store/follow/publisher.go", "floor := p.leader.GetReleasedFloor()", "floor := uint64(1)"),
+		replace("store/follow/publisher.go", ":= p.leader.GetReleasedFloor(),", ":= uint64(1),"),
 	},
 	{
 		"a leader ignores its fences", "delay,stall", checker.AdminRevocation,

@@ -54,7 +54,7 @@ type Replica struct {
 	view          atomic.Pointer[termView]
 	confirmations confirmationClock
 
-	mutex countingMutex
+	mutex publishingMutex
 	// node is nil until the replica is verified, and after it stops.
 	node   *raft.RawNode
 	record *nodepb.ReplicaRecord
@@ -85,8 +85,9 @@ type Replica struct {
 	// configurationSignal is closed and replaced when the leadership or applied configuration changes.
 	configurationSignal chan struct{}
 
-	unapplied unappliedEntries
-	pins      logPins
+	unapplied      unappliedEntries
+	logPublication logPublication
+	pins           logPins
 
 	verifier         diskVerifier
 	elector          elector
@@ -107,7 +108,7 @@ func newReplica(h *Host, log *raftlog.Group, record *nodepb.ReplicaRecord) *Repl
 		pins:                logPins{byFollower: map[uint64]*followerPin{}, readerDeadlines: map[uint64]time.Time{}},
 	}
 	r.verifier.replica, r.elector.replica, r.writer.replica, r.applier.replica = r, r, r, r
-	r.snapshotSender.replica, r.snapshotReceiver.replica = r, r
+	r.snapshotSender.replica, r.snapshotReceiver.replica, r.mutex.replica = r, r, r
 	r.comparer = logComparer{replica: r, hasAccepted: map[uint64]bool{}}
 	r.ctx, r.cancel = context.WithCancel(h.ctx)
 	return r

@@ -165,6 +165,7 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 	}
 	r.applier.trackEntries(ready.Entries)
 	r.unapplied.append(ready.Entries)
+	r.publishLog()
 }
 
 func (r *Replica) changeLeadership(next Leadership) {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessaly/registry/internal/raft/raftlog"
 )
 
 // maxTrackedBytes bounds the entries that a replica keeps for ReadUnappliedLog.
@@ -62,42 +64,84 @@ func (u *unappliedEntries) discardThrough(index uint64) {
 	}
 }
 
-// countingMutex counts each Lock, before the critical section can change or acknowledge anything. So no change is left uncounted.
-type countingMutex struct {
-	uncounted sync.Mutex
-	// count is nil until CountChanges.
-	count *atomic.Uint64
+// publishingMutex publishes the replica's log at each Unlock, so that no change is left out and no reader needs the lock.
+type publishingMutex struct {
+	mutex   sync.Mutex
+	replica *Replica
 }
 
-func (m *countingMutex) Lock() {
-	if m.uncounted.Lock(); m.count != nil {
-		m.count.Add(1)
+func (m *publishingMutex) Lock() { m.mutex.Lock() }
+
+func (m *publishingMutex) Unlock() {
+	m.replica.publishLog()
+	m.mutex.Unlock()
+}
+
+// logPublication has what ReadUnappliedLog needs.
+type logPublication struct {
+	// current is nil while the replica cannot vouch for its log.
+	current atomic.Pointer[publishedLog]
+	// The replica's mutex guards the remaining fields. changeCount is nil until CountChanges.
+	changeCount *atomic.Uint64
+	version     logVersion
+}
+
+// logVersion identifies a publishedLog. The zero value is that of none.
+type logVersion struct {
+	isComplete              bool
+	applied, last, required raftlog.Position
+}
+
+type publishedLog struct {
+	UnappliedLog
+	// required is the position that the log must reach, or zero if the applied entry has.
+	required raftlog.Position
+}
+
+// publishLog requires r.mutex. It must precede the acknowledgement of an entry.
+func (r *Replica) publishLog() {
+	u, applied, version := &r.unapplied, &r.applied, logVersion{}
+	if r.node != nil && applied.Index+uint64(len(u.entries)) == r.lastIndex && u.changeIndex <= applied.Index {
+		position := raftlog.Position{Index: applied.Index, Term: applied.Term}
+		version = logVersion{isComplete: true, applied: position, last: position, required: r.getRequiredPosition()}
+		if count := len(u.entries); count > 0 {
+			version.last = raftlog.Position{Index: r.lastIndex, Term: u.entries[count-1].Term}
+		}
+	}
+	publication := &r.logPublication
+	if version == publication.version {
+		return
+	}
+	var next *publishedLog
+	if publication.version = version; version.isComplete {
+		next = &publishedLog{UnappliedLog: UnappliedLog{
+			Entries: u.entries, AppliedIndex: applied.Index, AppliedTerm: applied.Term, LastTerm: version.last.Term, Configuration: applied.Configuration,
+		}}
+		if version.applied.IsOlderThan(version.required) {
+			next.required = version.required
+		}
+	}
+	if publication.current.Store(next); publication.changeCount != nil {
+		publication.changeCount.Add(1)
 	}
 }
 
-func (m *countingMutex) Unlock() { m.uncounted.Unlock() }
-
-// CountChanges makes the replica increase count before anything that may change the result of ReadUnappliedLog. A result holds
-// while count has the value that was read before that call.
+// CountChanges makes the replica increase count after each change of a result of ReadUnappliedLog other than false, and before it
+// acknowledges that change. A result holds while count has the value that was read before that call.
 func (r *Replica) CountChanges(count *atomic.Uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.mutex.count = count
+	r.logPublication.changeCount = count
+	count.Add(1)
 }
 
 // ReadUnappliedLog returns false if the replica cannot vouch for its log: it is unverified, may have lost entries that it
 // once acknowledged, has unapplied entries that are not in memory, or has not applied a change of the configuration. It
-// does no I/O.
+// does no I/O, and does not take the replica's lock.
 func (r *Replica) ReadUnappliedLog() (UnappliedLog, bool) {
-	r.mutex.uncounted.Lock()
-	defer r.mutex.uncounted.Unlock()
-	u, applied := &r.unapplied, r.applied
-	if r.node == nil || applied.Index+uint64(len(u.entries)) != r.lastIndex || u.changeIndex > applied.Index || r.log.LastPosition().IsOlderThan(r.getRequiredPosition()) {
+	published := r.logPublication.current.Load()
+	if published == nil || published.required != (raftlog.Position{}) && r.log.LastPosition().IsOlderThan(published.required) {
 		return UnappliedLog{}, false
 	}
-	log := UnappliedLog{Entries: u.entries, AppliedIndex: applied.Index, AppliedTerm: applied.Term, LastTerm: applied.Term, Configuration: applied.Configuration}
-	if count := len(u.entries); count > 0 {
-		log.LastTerm = u.entries[count-1].Term
-	}
-	return log, true
+	return published.UnappliedLog, true
 }

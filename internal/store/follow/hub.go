@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/transport"
@@ -49,8 +50,10 @@ type Hub struct {
 	// fanOutInterval is updated at each ping.
 	fanOutInterval atomic.Int64
 
+	// publishers is indexed by shard, and changes only under mutex.
+	publishers [token.MaxShardCount]atomic.Pointer[Publisher]
+
 	mutex        sync.Mutex
-	publishers   map[uint32]*Publisher
 	streams      map[*stream]struct{}
 	nextPingTime time.Duration
 }
@@ -59,7 +62,7 @@ type Hub struct {
 func NewHub(options Options) *Hub {
 	return &Hub{
 		options: options, dispatcher: dispatcher{multiplexer: options.Multiplexer}, probations: probations{gateways: make(map[string]*gatewayRecord)},
-		publishers: make(map[uint32]*Publisher), streams: make(map[*stream]struct{}),
+		streams: make(map[*stream]struct{}),
 	}
 }
 
@@ -88,7 +91,7 @@ func (h *Hub) NewPublisher(term Term) *Publisher {
 func (p *Publisher) Announce() {
 	p.hub.mutex.Lock()
 	defer p.hub.mutex.Unlock()
-	p.hub.publishers[p.term.Shard] = p
+	p.hub.publishers[p.term.Shard].Store(p)
 	p.hub.options.ChangeCounts[p.term.Shard].Add(1)
 	p.hub.queueLeadership(p.term, true)
 }
@@ -96,7 +99,7 @@ func (p *Publisher) Announce() {
 func (h *Hub) removePublisher(publisher *Publisher) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.publishers, publisher.term.Shard)
+	h.publishers[publisher.term.Shard].Store(nil)
 	h.options.ChangeCounts[publisher.term.Shard].Add(1)
 	h.queueLeadership(publisher.term, false)
 }
@@ -109,17 +112,20 @@ func (h *Hub) queueLeadership(term Term, isLeading bool) {
 }
 
 func (h *Hub) findPublisher(shard uint32) *Publisher {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.publishers[shard]
+	if shard >= token.MaxShardCount {
+		return nil
+	}
+	return h.publishers[shard].Load()
 }
 
 func (h *Hub) addStream(stream *stream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.streams[stream] = struct{}{}
-	for shard, publisher := range h.publishers {
-		stream.queueLeadership(&nodepb.Leadership{Shard: shard, Term: publisher.term.Claim.Term, Leading: true})
+	for shard := range uint32(len(h.publishers)) {
+		if publisher := h.findPublisher(shard); publisher != nil {
+			stream.queueLeadership(&nodepb.Leadership{Shard: shard, Term: publisher.term.Claim.Term, Leading: true})
+		}
 	}
 }
 

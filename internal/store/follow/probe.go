@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -123,12 +124,19 @@ func (r *probeResponder) answerProbe(number uint32, probed *probedShard, mayAnsw
 	if log, logTail := r.hub.options.ReadLog(number); logTail != nil && mayAnswer {
 		state := freshness.LogState{
 			IsVouched: true, LastTerm: log.LastTerm, LastIndex: log.AppliedIndex + uint64(len(log.Entries)),
-			ReleasedFloor: r.hub.ReadReleasedFloor(number, log.LastTerm),
+		}
+		var released releasedEntry
+		if publisher := r.hub.findTermPublisher(number, log.LastTerm); publisher != nil {
+			released = *cmp.Or(publisher.releasedEntry.Load(), &releasedEntry{})
+			state.Released, state.ReleasedFloor = released.sequence, publisher.releasedFloor.Load()
 		}
 		if probed.IsCurrent(state) && logTail == probed.logTail && slices.Equal(log.Configuration.Voters, probed.voters) {
 			return nil
 		}
-		if reply := (&nodepb.ProbeReply{ReleasedFloor: state.ReleasedFloor}); logTail.AnswerProbe(probed.GetProbe(), log, reply) {
+		reply := &nodepb.ProbeReply{
+			ReleasedFloor: state.ReleasedFloor, ReleasedSequence: released.sequence, ReleasedHash: released.hash, ReleasedCommitTime: released.commitTime,
+		}
+		if logTail.AnswerProbe(probed.GetProbe(), log, reply) {
 			probed.RecordReply(state, reply.GetLastSequence())
 			probed.logTail, probed.voters = logTail, reply.GetVoters()
 			return reply
@@ -143,8 +151,16 @@ func (r *probeResponder) answerProbe(number uint32, probed *probedShard, mayAnsw
 // ReadReleasedFloor returns freshness.Leader.GetReleasedFloor if the store leads the shard in term, and otherwise zero. It does
 // not wait for the publisher's lock.
 func (h *Hub) ReadReleasedFloor(shard uint32, term uint64) uint64 {
-	if publisher := h.findPublisher(shard); publisher != nil && publisher.term.Claim.Term == term {
+	if publisher := h.findTermPublisher(shard, term); publisher != nil {
 		return publisher.releasedFloor.Load()
 	}
 	return 0
+}
+
+// findTermPublisher returns nil unless the store leads the shard in term.
+func (h *Hub) findTermPublisher(shard uint32, term uint64) *Publisher {
+	if publisher := h.findPublisher(shard); publisher != nil && publisher.term.Claim.Term == term {
+		return publisher
+	}
+	return nil
 }

@@ -15,6 +15,13 @@ import (
 // ErrNotReleased reports that an entry will not be released in this term. It may still commit.
 var ErrNotReleased = errors.New("leadership ended before the entry was released")
 
+// After a proposal with over maxDeferredProposalBytes of changes, no update is deferred for bulkDuration. The replies to probes omit
+// such amounts, and checks then wait for the stream.
+const (
+	maxDeferredProposalBytes = maxReplyBytes / 8
+	bulkDuration             = 100 * time.Millisecond
+)
+
 // Term describes one shard and Raft term that this store leads.
 type Term struct {
 	Shard uint32
@@ -41,6 +48,8 @@ type Publisher struct {
 	term Term
 	// releasedFloor is stored before any reply reveals the release.
 	releasedFloor atomic.Uint64
+	// releasedEntry follows released. It is nil until the tail has a released entry.
+	releasedEntry atomic.Pointer[releasedEntry]
 
 	mutex     sync.Mutex
 	leader    *freshness.Leader
@@ -55,6 +64,13 @@ type Publisher struct {
 	committedWaiterCount int
 	releaseTimer         *time.Timer
 	releaseDeadline      time.Duration
+	// No update is deferred before bulkEndTime.
+	bulkEndTime time.Duration
+}
+
+type releasedEntry struct {
+	sequence uint64
+	record
 }
 
 type waiter struct {
@@ -104,8 +120,11 @@ func (p *Publisher) Stream(entries []*logentry.Entry, position *logentry.Positio
 // extendTail ignores entries that it has, since their commit can overtake the call of Stream.
 func (p *Publisher) extendTail(entries []*logentry.Entry, position *logentry.Position) {
 	if position.GetSequence() > p.tail.last.Sequence {
-		p.tail.append(entries, position.GetHash())
-		p.notifySubscribers()
+		now := p.hub.options.Clock.Monotonic()
+		if p.tail.append(entries, position.GetHash()) > maxDeferredProposalBytes {
+			p.bulkEndTime = now + bulkDuration
+		}
+		p.notifySubscribers(now)
 	}
 }
 
@@ -135,9 +154,14 @@ func (p *Publisher) Commit(entries []*logentry.Entry, position *logentry.Positio
 	p.release(now)
 }
 
-func (p *Publisher) notifySubscribers() {
+// notifySubscribers follows a proposal or a release, which the replies to probes carry too.
+func (p *Publisher) notifySubscribers(now time.Duration) {
 	for subscriber := range p.subscriptions {
-		subscriber.notify()
+		if subscriber.stream.defersUpdates.Load() && now >= p.bulkEndTime {
+			subscriber.isDirty.Store(true)
+		} else {
+			subscriber.notify()
+		}
 	}
 }
 
@@ -145,7 +169,11 @@ func (p *Publisher) notifySubscribers() {
 func (p *Publisher) release(now time.Duration) {
 	released, deadline := p.leader.Release(now)
 	// Rule 19: probes must see the floor before anything is acknowledged.
-	if floor := p.leader.GetReleasedFloor(); p.releasedFloor.Swap(floor) != floor {
+	floor, isNewRelease := p.leader.GetReleasedFloor(), released != p.released
+	if isNewRelease {
+		p.publishRelease(released)
+	}
+	if isNewFloor := p.releasedFloor.Swap(floor) != floor; isNewFloor || isNewRelease {
 		p.hub.options.ChangeCounts[p.term.Shard].Add(1)
 	}
 	if deadline < p.releaseDeadline {
@@ -153,16 +181,22 @@ func (p *Publisher) release(now time.Duration) {
 		p.releaseDeadline = deadline
 		p.releaseTimer.Reset(deadline - now)
 	}
-	if released == p.released {
+	if !isNewRelease {
 		return
 	}
 	p.released = released
-	p.notifySubscribers()
+	p.notifySubscribers(now)
 	for p.committedWaiterCount > 0 && p.waiters[0].position.GetSequence() <= released {
 		p.waiters[0].notify(nil)
 		p.waiters[0] = waiter{}
 		p.waiters = p.waiters[1:]
 		p.committedWaiterCount--
+	}
+}
+
+func (p *Publisher) publishRelease(sequence uint64) {
+	if found := p.tail.findChunk(sequence); found != nil {
+		p.releasedEntry.Store(&releasedEntry{sequence, found.records[sequence-found.firstSequence]})
 	}
 }
 

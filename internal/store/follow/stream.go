@@ -40,6 +40,8 @@ type stream struct {
 	replyFrames     fanout.Limiter
 	// fanOutInterval is the gateway's own, from its last answer to a ping.
 	fanOutInterval atomic.Int64
+	// defersUpdates is from that answer too. Proposals and releases then wait for the next response, at most for a ping.
+	defersUpdates atomic.Bool
 
 	// sendMutex is held from building a response until it is sent, and guards isClosed.
 	sendMutex sync.Mutex
@@ -219,6 +221,9 @@ func (s *stream) handleRequest(request *nodepb.FollowRequest) {
 	}
 	if request.GetPingNumber() != 0 {
 		s.fanOutInterval.Store(int64(fanout.ClampInterval(time.Duration(request.GetFanOutInterval()))))
+		if s.defersUpdates.Swap(request.GetDefersUpdates()) && !request.GetDefersUpdates() {
+			s.scheduleResponse()
+		}
 		s.hub.probations.recordAnswer(s.gatewayName, request.GetPingNumber(), request.GetBusy(), s.hub.options.Clock.Monotonic())
 	}
 }

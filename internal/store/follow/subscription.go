@@ -115,9 +115,8 @@ func (s *subscription) cancel() {
 }
 
 func (s *subscription) notify() {
-	if !s.isDirty.Swap(true) {
-		s.stream.scheduleResponse()
-	}
+	s.isDirty.Store(true)
+	s.stream.scheduleResponse()
 }
 
 // appendMessages adds what the gateway lacks to the response, and returns the size of its changes, which exceeds

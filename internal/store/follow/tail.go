@@ -5,6 +5,8 @@ import (
 	"sort"
 	"unsafe"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -48,23 +50,39 @@ func (c *chunk) append(entries []*logentry.Entry, lastHash []byte) {
 }
 
 func (c *chunk) appendEntry(entry *logentry.Entry, hash uint64) {
-	change := nodepb.ValidityChange{Sequence: entry.GetSequence(), Mutations: make([]*logentry.Mutation, 0, 8)}
-	for _, mutation := range entry.GetMutations() {
-		if mutation.AffectsValidity() {
-			change.Mutations = append(change.Mutations, mutation)
-		}
-	}
-	if len(change.Mutations) > 0 {
-		message := nodepb.ValidityChanges{Changes: []*nodepb.ValidityChange{&change}}
-		size := message.SizeVT()
-		c.changes = slices.Grow(c.changes, size)[:len(c.changes)+size]
-		// A message without strings has no invalid value.
-		_, _ = message.MarshalToSizedBufferVT(c.changes)
-	}
+	c.changes = appendValidityChange(c.changes, entry)
 	if len(c.records) == 0 {
 		c.firstSequence, c.previousHash = entry.GetSequence(), logentry.ShortenHash(entry.GetPreviousHash())
 	}
 	c.records = append(c.records, record{commitTime: entry.GetCommitTime(), hash: hash, endOffset: len(c.changes)})
+}
+
+// appendValidityChange appends a nodepb.ValidityChanges with the entry's mutations that affect validity, unless there are none.
+// Building that message instead would cost three allocations.
+func appendValidityChange(encoded []byte, entry *logentry.Entry) []byte {
+	const changesField, sequenceField, mutationsField = 1, 1, 2
+	size := 0
+	for _, mutation := range entry.GetMutations() {
+		if mutation.AffectsValidity() {
+			size += protowire.SizeTag(mutationsField) + protowire.SizeBytes(mutation.SizeVT())
+		}
+	}
+	if size == 0 {
+		return encoded
+	}
+	size += protowire.SizeTag(sequenceField) + protowire.SizeVarint(entry.GetSequence())
+	encoded = slices.Grow(encoded, protowire.SizeTag(changesField)+protowire.SizeBytes(size))
+	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, changesField, protowire.BytesType), uint64(size))
+	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, sequenceField, protowire.VarintType), entry.GetSequence())
+	for _, mutation := range entry.GetMutations() {
+		if mutation.AffectsValidity() {
+			mutationSize := mutation.SizeVT()
+			encoded = protowire.AppendVarint(protowire.AppendTag(encoded, mutationsField, protowire.BytesType), uint64(mutationSize))
+			encoded = encoded[:len(encoded)+mutationSize]
+			_, _ = mutation.MarshalToSizedBufferVT(encoded) // A message without strings has no invalid value.
+		}
+	}
+	return encoded
 }
 
 func (c *chunk) countBytes() int {
@@ -103,12 +121,17 @@ func (c *chunk) getEndOffset(sequence uint64) int {
 	return c.records[min(sequence-c.firstSequence, uint64(len(c.records)-1))].endOffset
 }
 
-// appendChanges appends the encoded changes after sequence, unless encoded already exceeds maxBytes.
+// appendChanges appends the encoded changes after sequence, unless encoded already exceeds maxBytes. The result may
+// alias the chunk.
 func (c *chunk) appendChanges(encoded []byte, sequence uint64, maxBytes int) []byte {
 	if len(encoded) > maxBytes {
 		return encoded
 	}
-	return append(encoded, c.changes[c.getEndOffset(sequence):]...)
+	changes := c.changes[c.getEndOffset(sequence):]
+	if len(encoded) == 0 {
+		return slices.Clip(changes)
+	}
+	return append(encoded, changes...)
 }
 
 // tail holds the newest consecutive entries, up to maxBytes but at least the last chunk.
@@ -134,22 +157,25 @@ func (t *tail) clone(maxBytes int) tail {
 	return cloned
 }
 
-func (t *tail) append(entries []*logentry.Entry, lastHash []byte) {
+// append returns the size that the entries take.
+func (t *tail) append(entries []*logentry.Entry, lastHash []byte) (addedBytes int) {
 	if len(entries) == 0 {
-		return
+		return 0
 	}
 	t.last = freshness.Position{Sequence: entries[len(entries)-1].GetSequence(), Hash: logentry.ShortenHash(lastHash)}
 	if len(t.chunks) == 0 || t.chunks[len(t.chunks)-1].countBytes() >= targetChunkBytes {
 		t.chunks = append(t.chunks, new(chunk))
 	}
 	last := t.chunks[len(t.chunks)-1]
-	t.byteCount -= last.countBytes()
+	previousBytes := last.countBytes()
 	last.append(entries, lastHash)
-	t.byteCount += last.countBytes()
+	addedBytes = last.countBytes() - previousBytes
+	t.byteCount += addedBytes
 	for t.byteCount > t.maxBytes && len(t.chunks) > 1 {
 		t.byteCount -= t.chunks[0].countBytes()
 		t.chunks = slices.Delete(t.chunks, 0, 1)
 	}
+	return addedBytes
 }
 
 // findChunk returns the chunk that contains sequence, or nil.
