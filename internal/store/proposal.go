@@ -41,21 +41,38 @@ func appendProposalEntry(data []byte, entry *logentry.Entry, size int) (extended
 // Every replica skips the whole proposal if the error is errTermMismatch or logentry.ErrChainMismatch.
 // Any other error means that this release cannot read it.
 func followProposal(position *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error) {
-	proposal, err := decodeProposal(data)
+	entries, err := visitProposalEntries(term, data, func(entry *logentry.Entry, encoded []byte) (err error) {
+		position, err = position.Advance(entry, encoded)
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
+	return entries, position, nil
+}
+
+// decodeProposalEntries is a follow.DecodeEntries.
+func decodeProposalEntries(term uint64, data []byte) ([]*logentry.Entry, error) {
+	return visitProposalEntries(term, data, func(*logentry.Entry, []byte) error { return nil })
+}
+
+// visitProposalEntries decodes the entries of a proposal in the log of term, and stops at the first error of visit.
+func visitProposalEntries(term uint64, data []byte, visit func(entry *logentry.Entry, encoded []byte) error) ([]*logentry.Entry, error) {
+	proposal, err := decodeProposal(data)
+	if err != nil {
+		return nil, err
+	}
 	if proposal.GetTerm() != term {
-		return nil, nil, fmt.Errorf("%w: term=%d, expected %d", errTermMismatch, proposal.GetTerm(), term)
+		return nil, fmt.Errorf("%w: term=%d, expected %d", errTermMismatch, proposal.GetTerm(), term)
 	}
 	entries := make([]*logentry.Entry, len(proposal.GetEntries()))
 	for index, encoded := range proposal.GetEntries() {
 		if entries[index], err = logentry.Decode(encoded); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if position, err = position.Advance(entries[index], encoded); err != nil {
-			return nil, nil, err
+		if err := visit(entries[index], encoded); err != nil {
+			return nil, err
 		}
 	}
-	return entries, position, nil
+	return entries, nil
 }

@@ -76,7 +76,7 @@ func openReplica(store *Store, shard uint32, raft *multiraft.Replica) (*replica,
 	}
 	r.proposals.reset(state.GetIndex() + 1)
 	r.committed.Store(state)
-	r.logTail = follow.NewLogTail(r.decoded.followProposal)
+	r.logTail = follow.NewLogTail(r.decoded.followProposal, decodeProposalEntries)
 	r.logTail.Reset(state.GetIndex(), state.GetPosition())
 	r.applier = startApplier(store, shard, state)
 	return r, nil

@@ -79,7 +79,7 @@ func newHub() *Hub {
 }
 
 func startPublisher(t *testing.T, hub *Hub, term Term) *Publisher {
-	term.LogTail = NewLogTail(nil)
+	term.LogTail = NewLogTail(nil, nil)
 	term.LogTail.Reset(0, term.Inherited)
 	publisher := hub.NewPublisher(term)
 	publisher.Announce()
@@ -157,7 +157,7 @@ func TestGatewayStoreCountsOnlyWithoutALaterTerm(t *testing.T) {
 }
 
 func TestWaiterIsMatchedByHash(t *testing.T) {
-	publisher := newHub().NewPublisher(Term{LogTail: NewLogTail(nil)})
+	publisher := newHub().NewPublisher(Term{LogTail: NewLogTail(nil, nil)})
 	var results []error
 	watch := func(sequence uint64, hash string) {
 		publisher.Watch(&logentry.Position{Sequence: sequence, Hash: []byte(hash)}, func(err error) { results = append(results, err) })

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -13,19 +14,23 @@ import (
 const (
 	// maxCommittedTailBytes holds about ten seconds of one shard's validity changes at the standard load.
 	maxCommittedTailBytes = 512 << 10
-	// A voter refuses a probe for which it would decode over maxUncommittedBytes. It omits changes of over maxReplyBytes if the
-	// gateway's stream is going to deliver them, and otherwise refuses.
-	maxUncommittedBytes = 1 << 20
-	maxReplyBytes       = 64 << 10
+	// A voter omits changes of over maxReplyBytes if the gateway's stream is going to deliver them, and otherwise refuses.
+	maxReplyBytes = 64 << 10
+	// A probe leaves the hash of a proposal above maxHashedBytes to its commit, because it would delay the event loop.
+	maxHashedBytes = 32 << 10
 )
 
 // DecodeProposal returns the entries of a Raft entry that follows position, and the position after them.
 type DecodeProposal func(position *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error)
 
+// DecodeEntries is DecodeProposal that neither computes nor compares positions.
+type DecodeEntries func(term uint64, data []byte) ([]*logentry.Entry, error)
+
 // LogTail holds the validity changes at the end of one replica's log, on the leader and on followers. It answers
 // probes, and lets a new leader stream without reading the log. It is safe for concurrent use.
 type LogTail struct {
-	decode DecodeProposal
+	decode        DecodeProposal
+	decodeEntries DecodeEntries
 
 	mutex sync.Mutex
 	// committed has the entries through position, which is the state after the Raft entry at index. It starts no earlier
@@ -38,13 +43,17 @@ type LogTail struct {
 }
 
 type decodedEntry struct {
-	term     uint64
+	term uint64
+	// position has only a sequence unless isHashed is set.
 	position *logentry.Position
+	isHashed bool
 	changes  *chunk
 }
 
 // NewLogTail returns an empty tail, which needs a Reset.
-func NewLogTail(decode DecodeProposal) *LogTail { return &LogTail{decode: decode} }
+func NewLogTail(decode DecodeProposal, decodeEntries DecodeEntries) *LogTail {
+	return &LogTail{decode: decode, decodeEntries: decodeEntries}
+}
 
 // Reset discards everything before the state after the Raft entry at index. The replica calls it when it opens, installs a
 // snapshot or applies a configuration (rule 14).
@@ -58,7 +67,7 @@ func (t *LogTail) Reset(index uint64, position *logentry.Position) {
 func (t *LogTail) Commit(index, term uint64, entries []*logentry.Entry, position *logentry.Position) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.decoded) > 0 && index == t.index+1 && t.decoded[0].term == term {
+	if len(t.decoded) > 0 && index == t.index+1 && t.decoded[0].term == term && t.decoded[0].position.GetSequence() == position.GetSequence() {
 		t.decoded = slices.Delete(t.decoded, 0, 1)
 	} else {
 		t.decoded = nil
@@ -82,7 +91,7 @@ func (t *LogTail) cloneCommitted(position *logentry.Position) tail {
 func (t *LogTail) AnswerProbe(probe freshness.Probe, log multiraft.UnappliedLog, reply *nodepb.ProbeReply) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if log.AppliedIndex > t.index || !t.decodeUncommitted(log.Entries[min(t.index-log.AppliedIndex, uint64(len(log.Entries))):]) {
+	if log.AppliedIndex > t.index || !t.decodeUncommitted(log.Entries[min(t.index-log.AppliedIndex, uint64(len(log.Entries))):], probe.Base.Sequence) {
 		return false
 	}
 	base, start := probe.Base, probe.SelectStart(log.LastTerm)
@@ -102,31 +111,50 @@ func (t *LogTail) AnswerProbe(probe freshness.Probe, log multiraft.UnappliedLog,
 	return hasBase && (base.Hash == hash || base.Hash == 0) && len(reply.Changes) <= maxReplyBytes
 }
 
-// decodeUncommitted makes t.decoded describe exactly these entries. Two entries with one index and term are the same.
-func (t *LogTail) decodeUncommitted(entries []multiraft.Entry) bool {
-	count := 0
-	for count < min(len(entries), len(t.decoded)) && entries[count].Term == t.decoded[count].term {
-		count++
+// decodeUncommitted makes t.decoded describe exactly these entries, with their hashes at least through baseSequence. Two entries
+// with one index and term are the same.
+func (t *LogTail) decodeUncommitted(entries []multiraft.Entry, baseSequence uint64) bool {
+	previous, count := decodedEntry{position: t.position, isHashed: true}, 0
+	for ; count < min(len(entries), len(t.decoded)) && entries[count].Term == t.decoded[count].term; count++ {
+		if !t.decoded[count].isHashed && previous.position.GetSequence() < baseSequence {
+			break
+		}
+		previous = t.decoded[count]
 	}
 	t.decoded = t.decoded[:count]
-	position, byteCount := t.position, 0
-	if count > 0 {
-		position = t.decoded[count-1].position
-	}
 	for _, entry := range entries[count:] {
-		if byteCount += len(entry.Data); byteCount > maxUncommittedBytes {
-			return false
-		}
-		changes := new(chunk)
+		next := decodedEntry{term: entry.Term, position: previous.position, isHashed: previous.isHashed, changes: new(chunk)}
 		if len(entry.Data) > 0 {
-			decoded, next, err := t.decode(position, entry.Term, entry.Data)
+			next.isHashed = previous.isHashed && (len(entry.Data) <= maxHashedBytes || previous.position.GetSequence() < baseSequence)
+			decode := t.decode
+			if !next.isHashed {
+				decode = t.decodeWithoutHashes
+			}
+			decoded, position, err := decode(previous.position, entry.Term, entry.Data)
 			if err != nil {
 				return false
 			}
-			position = next
-			changes.append(decoded, position.GetHash())
+			next.position = position
+			next.changes.append(decoded, position.GetHash())
 		}
-		t.decoded = append(t.decoded, decodedEntry{term: entry.Term, position: position, changes: changes})
+		t.decoded, previous = append(t.decoded, next), next
 	}
 	return true
+}
+
+// decodeWithoutHashes is a DecodeProposal whose position has no hash. It accepts a proposal that its commit will skip only if a
+// faulty leader has broken the chain within its own term. Reporting its changes then only delays checks.
+func (t *LogTail) decodeWithoutHashes(position *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error) {
+	entries, err := t.decodeEntries(term, data)
+	if err != nil {
+		return nil, nil, err
+	}
+	sequence, hash := position.GetSequence(), position.GetHash()
+	for _, entry := range entries {
+		if sequence++; entry.GetSequence() != sequence || hash != nil && !bytes.Equal(entry.GetPreviousHash(), hash) {
+			return nil, nil, logentry.ErrChainMismatch
+		}
+		hash = nil
+	}
+	return entries, &logentry.Position{Sequence: sequence}, nil
 }

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,20 @@ func decodeName(position *logentry.Position, _ uint64, data []byte) ([]*logentry
 		Mutations: []*logentry.Mutation{{Key: logentry.NameKey(logentry.KindAccount, "name"), Value: data}},
 	}
 	return []*logentry.Entry{entry}, &logentry.Position{Sequence: entry.GetSequence(), Hash: data}, nil
+}
+
+// newNameLogTail returns a tail of decodeName's entries. One that it does not hash follows the last one that it has decoded.
+func newNameLogTail() *LogTail {
+	logTail := NewLogTail(decodeName, nil)
+	logTail.decodeEntries = func(term uint64, data []byte) ([]*logentry.Entry, error) {
+		previous := logTail.position
+		if count := len(logTail.decoded); count > 0 {
+			previous = logTail.decoded[count-1].position
+		}
+		entries, _, err := decodeName(previous, term, data)
+		return entries, err
+	}
+	return logTail
 }
 
 // probeNames returns the reported names, or nil for a refusal.
@@ -45,7 +60,7 @@ func listNames(t *testing.T, reply *nodepb.ProbeReply) []string {
 
 func TestProbeReportsTheLogAboveItsBase(t *testing.T) {
 	// Index 10 has sequence 1. Index 11 is committed, but the reading of the Raft log still lists it.
-	logTail, start := NewLogTail(decodeName), &logentry.Position{Sequence: 1, Hash: []byte("one")}
+	logTail, start := newNameLogTail(), &logentry.Position{Sequence: 1, Hash: []byte("one")}
 	logTail.Reset(10, start)
 	entries, position, _ := decodeName(start, 0, []byte("two"))
 	logTail.Commit(11, 5, entries, position)
@@ -79,5 +94,50 @@ func TestProbeReportsTheLogAboveItsBase(t *testing.T) {
 		{"entries that the tail lacks", buildProbe(2, "two", 2), multiraft.UnappliedLog{AppliedIndex: 12}, nil},
 	} {
 		require.Equal(t, test.expected, probeNames(t, logTail, test.probe, test.log), test.name)
+	}
+}
+
+func TestProbeHashesALargeProposalOnlyToCompareItsBase(t *testing.T) {
+	logTail, large, hashedCount := newNameLogTail(), strings.Repeat("l", maxHashedBytes+1), 0
+	logTail.decode = func(position *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error) {
+		hashedCount++
+		return decodeName(position, term, data)
+	}
+	logTail.Reset(0, &logentry.Position{Sequence: 1, Hash: []byte("one")})
+	log := multiraft.UnappliedLog{LastTerm: 5, Entries: []multiraft.Entry{{Term: 5, Data: []byte(large)}, {Term: 5}, {Term: 5, Data: []byte("three")}}}
+	probeAt := func(sequence uint64, name string) []string {
+		base := freshness.Position{Sequence: sequence, Hash: logentry.ShortenHash([]byte(name))}
+		return probeNames(t, logTail, freshness.Probe{Base: base, Term: 5, Received: sequence}, log)
+	}
+	require.Equal(t, []string{large, "three"}, probeAt(1, "one"))
+	require.Zero(t, hashedCount)
+	require.Nil(t, probeAt(2, "another history"))
+	require.Equal(t, []string{"three"}, probeAt(2, large))
+	require.Equal(t, []string{}, probeAt(3, "three"))
+	require.Equal(t, 2, hashedCount)
+}
+
+func TestUnhashedProposalMustContinueTheLog(t *testing.T) {
+	start, large := &logentry.Position{Sequence: 1, Hash: []byte("one")}, make([]byte, maxHashedBytes+1)
+	log := multiraft.UnappliedLog{LastTerm: 5, Entries: []multiraft.Entry{{Term: 5, Data: large}, {Term: 5, Data: large}}}
+	for name, test := range map[string]struct {
+		entry      *logentry.Entry
+		isAnswered bool
+	}{
+		"the next entry":   {&logentry.Entry{Sequence: 2, PreviousHash: []byte("one")}, true},
+		"another sequence": {&logentry.Entry{Sequence: 3, PreviousHash: []byte("one")}, false},
+		"another hash":     {&logentry.Entry{Sequence: 2, PreviousHash: []byte("other")}, false},
+	} {
+		next := test.entry
+		logTail := NewLogTail(nil, func(uint64, []byte) ([]*logentry.Entry, error) {
+			defer func() { next = &logentry.Entry{Sequence: 3, PreviousHash: []byte("one")} }()
+			return []*logentry.Entry{next}, nil
+		})
+		logTail.Reset(0, start)
+		probe := freshness.Probe{Base: freshness.Position{Sequence: 1}, Term: 5, Received: 1}
+		require.Equal(t, test.isAnswered, probeNames(t, logTail, probe, log) != nil, name)
+
+		logTail.Commit(1, 5, nil, start)
+		require.Nil(t, probeNames(t, logTail, probe, log), "%s: the second proposal follows one that was skipped", name)
 	}
 }

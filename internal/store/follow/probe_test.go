@@ -19,7 +19,7 @@ type probeVoter struct {
 }
 
 func newProbeVoter() *probeVoter {
-	voter, logTail := &probeVoter{hub: newHub()}, NewLogTail(decodeName)
+	voter, logTail := &probeVoter{hub: newHub()}, newNameLogTail()
 	logTail.Reset(0, &logentry.Position{Sequence: 1})
 	voter.log = multiraft.UnappliedLog{LastTerm: 5, Configuration: multiraft.Configuration{Voters: []uint64{1}}}
 	voter.hub.options.ReadLog = func(uint32) (multiraft.UnappliedLog, *LogTail) { return voter.log, logTail }
