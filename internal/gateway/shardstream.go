@@ -191,6 +191,7 @@ func (s *shard) appendMessages(message *nodepb.FollowRequest, target *session, n
 			request := s.holder.CreateRequest(now, leaseRequested)
 			message.GrantRequests = append(message.GrantRequests, &nodepb.GrantRequest{
 				Shard: s.number, HolderId: holderID, RequestNumber: request.Number, LeaseRequested: request.LeaseRequested, WitnessTerm: request.LocalStoreTerm,
+				IsDeferrable: request.IsDeferrable,
 			})
 			isHeldBack = false
 		}

@@ -3049,7 +3049,9 @@ type GrantRequest struct {
 	RequestNumber  uint64                 `protobuf:"varint,3,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	LeaseRequested bool                   `protobuf:"varint,4,opt,name=lease_requested,json=leaseRequested,proto3" json:"lease_requested,omitempty"`
 	// The shard's Raft term on the witness, read after this request was created, or zero.
-	WitnessTerm   uint64 `protobuf:"varint,5,opt,name=witness_term,json=witnessTerm,proto3" json:"witness_term,omitempty"`
+	WitnessTerm uint64 `protobuf:"varint,5,opt,name=witness_term,json=witnessTerm,proto3" json:"witness_term,omitempty"`
+	// Set if neither a query nor a lease depends on the grant. It only shows that the gateway is not cut off.
+	IsDeferrable  bool `protobuf:"varint,6,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3117,6 +3119,13 @@ func (x *GrantRequest) GetWitnessTerm() uint64 {
 		return x.WitnessTerm
 	}
 	return 0
+}
+
+func (x *GrantRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 // LeaseReturn says that the holder has stopped using its lease and will never use another.
@@ -3913,13 +3922,14 @@ const file_internal_nodepb_shard_proto_rawDesc = "" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12+\n" +
-	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"\xb4\x01\n" +
+	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"\xd9\x01\n" +
 	"\fGrantRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\x12%\n" +
 	"\x0erequest_number\x18\x03 \x01(\x04R\rrequestNumber\x12'\n" +
 	"\x0flease_requested\x18\x04 \x01(\bR\x0eleaseRequested\x12!\n" +
-	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\"@\n" +
+	"\fwitness_term\x18\x05 \x01(\x04R\vwitnessTerm\x12#\n" +
+	"\ris_deferrable\x18\x06 \x01(\bR\fisDeferrable\"@\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tholder_id\x18\x02 \x01(\x06R\bholderId\"\xc8\x02\n" +

@@ -62,6 +62,7 @@ func (h *Holder[Change]) CreateRequest(now Instant, leaseRequested bool) GrantRe
 	g := &h.grants
 	g.last, g.isDue = h.createSentRequest(now), false
 	request := GrantRequest{Holder: h.id, Number: g.last.number, LeaseRequested: leaseRequested}
+	request.IsDeferrable = !leaseRequested && g.hasCaughtUp && h.waiterCount == 0
 	if h.localStore != nil {
 		// The term vouches only for the queries that arrived before it was read.
 		request.LocalStoreTerm = h.localStore.ReadTerm()

@@ -33,6 +33,8 @@ type GrantRequest struct {
 	LeaseRequested bool
 	// LocalStoreTerm is the local store's term after the request was created, or zero.
 	LocalStoreTerm uint64
+	// IsDeferrable is set if the grant would only show that the holder is not cut off.
+	IsDeferrable bool
 }
 
 // LocalStore is the shard's replica in the holder's process.

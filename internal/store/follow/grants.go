@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,16 +9,22 @@ import (
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
-// Grant requests wait for each other for this part of the fan-out interval.
-const grantBatchesPerInterval = 4
+const (
+	// Grant requests wait for each other for this part of the fan-out interval.
+	grantBatchesPerInterval = 4
+	// maxGrantDeferral is how long a deferrable request waits for the other gateways' answers to the same ping.
+	maxGrantDeferral = 4 * time.Millisecond
+)
 
 // requestArrival describes the message that carried a grant request, and its time by both clocks.
 type requestArrival struct {
 	isLeaseAllowed bool
 	// isRenewal is set if the message answers a ping. Its grants may wait for the next round's frame.
 	isRenewal bool
-	monotonic time.Duration
-	unixNano  int64
+	// isDeferrable is set if every request of such a message is.
+	isDeferrable bool
+	monotonic    time.Duration
+	unixNano     int64
 }
 
 // pendingGrant is a request that awaits the confirmation of its claim.
@@ -54,6 +61,8 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 	hub := s.hub
 	arrival := requestArrival{isRenewal: message.GetPingNumber() != 0, monotonic: hub.options.Clock.Monotonic(), unixNano: hub.options.MajorityTime.Read().Earliest}
 	arrival.isLeaseAllowed = !hub.probations.isOnProbation(s.gatewayName, arrival.monotonic)
+	arrival.isDeferrable = arrival.isRenewal &&
+		!slices.ContainsFunc(message.GetGrantRequests(), func(request *nodepb.GrantRequest) bool { return !request.GetIsDeferrable() })
 	pending := make([]pendingGrant, 0, len(message.GetGrantRequests()))
 	for _, request := range message.GetGrantRequests() {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
@@ -68,6 +77,10 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 	}
 	switch interval := hub.GetFanOutInterval(); {
 	case len(pending) == 0:
+	case interval == 0 && arrival.isDeferrable:
+		if hub.grants.add(pending) {
+			time.AfterFunc(maxGrantDeferral, func() { hub.confirmGrants(hub.grants.takeAll()) })
+		}
 	case interval == 0:
 		hub.confirmGrants(pending)
 	case hub.grants.add(pending):
