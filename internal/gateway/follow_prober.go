@@ -165,8 +165,8 @@ func (p *prober) replaceOutdatedProbes(sessions map[uint64]*session) {
 
 // replaceAllProbes follows a new stream or placement, whose stores may have no probe yet.
 func (p *prober) replaceAllProbes() {
-	for number := range p.gateway.getShards() {
-		p.outdated.update(uint32(number), true)
+	for _, target := range p.gateway.getShards() {
+		target.updateHolder(func() { target.holder.RequestProbe() })
 	}
 	p.barrier.RequestNext()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/nodepb"
 )
@@ -58,4 +59,62 @@ func TestGrantOfALaterTermDoesNotCountForTheLogOfAnEarlierOne(t *testing.T) {
 		Grants: subscribeAndBuildGrant(3 * time.Millisecond), Updates: []*nodepb.ShardUpdate{{ThroughSequence: lastSequence, ReleasedSequence: lastSequence}},
 	}))
 	require.Equal(t, []uint64{lastSequence}, waiting.answeredBases)
+}
+
+func TestSkipChangesRemovesOnlyTheKnownEntries(t *testing.T) {
+	encode := func(sequences ...uint64) []byte {
+		var changes nodepb.ValidityChanges
+		for _, sequence := range sequences {
+			changes.Changes = append(changes.Changes, &nodepb.ValidityChange{Sequence: sequence, Mutations: []*logentry.Mutation{{Key: []byte("key")}}})
+		}
+		encoded, err := changes.MarshalVT()
+		require.NoError(t, err)
+		return encoded
+	}
+	encoded := encode(5, 300, 301)
+	require.Equal(t, encoded, skipChanges(encoded, 4))
+	require.Equal(t, encode(300, 301), skipChanges(encoded, 299))
+	require.Equal(t, encode(301), skipChanges(encoded, 300))
+	require.Empty(t, skipChanges(encoded, 301))
+	_, err := decodeChanges(encoded[:len(encoded)-1], 301)
+	require.Error(t, err, "a truncated entry is not skipped")
+}
+
+func TestReleaseInAProbeReplyCountsAsObservedHistory(t *testing.T) {
+	const holderID = 7
+	g := buildGateway()
+	target, leader := g.getShards()[0], newSession(g, 1, "a")
+	require.NoError(t, target.install(index.New(1), holderID, freshness.Position{}, 0))
+	t.Cleanup(target.stop)
+	require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: []*nodepb.Leadership{{Term: 1, Leading: true}}}))
+	target.appendMessages(new(nodepb.FollowRequest), leader, freshness.Instant{}, true, false)
+	target.receiveProbeReply(g.prober.links.Open(1), &nodepb.ProbeReply{
+		HolderId: holderID, Number: target.createProbe(new([]uint64)).GetNumber(), Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: 2,
+		ReleasedSequence: 2, ReleasedHash: 9, ReleasedCommitTime: 5,
+	})
+	position := g.ListReceivedPositions()[0]
+	require.Equal(t, []uint64{2, 9}, []uint64{position.GetSequence(), logentry.ShortenHash(position.GetHash())})
+	observed, _ := target.getObservedHistory()
+	require.EqualValues(t, 5, observed.latestCommitTime)
+}
+
+func TestOnlyAGatewayWithLeasesAcknowledgesUpdatesAndNeedsThemAtOnce(t *testing.T) {
+	for _, hasLeases := range []bool{false, true} {
+		g := buildGateway()
+		g.options.DisableLeases = !hasLeases
+		target, leader, message := g.getShards()[0], newSession(g, 1, "a"), new(nodepb.FollowRequest)
+		require.NoError(t, target.install(index.New(1), 7, freshness.Position{}, 0))
+		t.Cleanup(target.stop)
+		require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Leaderships: []*nodepb.Leadership{{Term: 1, Leading: true}}}))
+		target.appendMessages(message, leader, freshness.Instant{}, true, hasLeases)
+		require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{Updates: []*nodepb.ShardUpdate{{ThroughSequence: 1}}}))
+		target.appendMessages(message, leader, freshness.Instant{}, true, hasLeases)
+		require.Equal(t, hasLeases, len(message.GetAcknowledgements()) == 1)
+
+		leader.probes.roundCount.Store(minDeferringRoundCount)
+		for _, expected := range []bool{!hasLeases, false} {
+			require.NoError(t, leader.handleMessage(&nodepb.FollowResponse{PingNumber: 1}))
+			require.Equal(t, expected, leader.takeScheduled(map[*shard]struct{}{}).GetDefersUpdates(), "has_leases=%t", hasLeases)
+		}
+	}
 }

@@ -88,6 +88,9 @@ func (h *Holder[Change]) NeedsRound(now Instant) bool {
 	return h.AwaitsRound() || h.isGrantOverdue(now, maxRenewalInterval)
 }
 
+// RequestProbe makes a probe with the newest base due. A store on a new link may have another history, which shares an earlier one.
+func (h *Holder[Change]) RequestProbe() { h.probes.isDue = true }
+
 // CreateProbe returns a probe for all voters, which replaces the last one. Its base is at least one tick old if possible, because
 // the voters that a commit did not need may lack a newer one.
 func (h *Holder[Change]) CreateProbe() Probe {

@@ -174,6 +174,9 @@ func TestProbeKeepsABaseThatATrailingVoterHas(t *testing.T) {
 	releaseThrough(2002)
 	holder.Subscribe(1)
 	require.EqualValues(t, 2002, holder.CreateProbe().Base.Sequence, "the voters must confirm the base of a subscription")
+	releaseThrough(2003)
+	holder.RequestProbe()
+	require.EqualValues(t, 2003, holder.CreateProbe().Base.Sequence, "so must a store on a new link")
 }
 
 func TestIncompleteResponseDoesNotCount(t *testing.T) {
@@ -305,4 +308,60 @@ func TestLeadersReplySparesAQueryTheWaitForARelease(t *testing.T) {
 			require.Equal(t, hasLeaderReplied && index > 0, submitted.isAnswered, "order=%v index=%d", order, index)
 		}
 	}
+}
+
+func TestLeadersReplyReleasesTheChangesThatTheHolderHas(t *testing.T) {
+	for name, test := range map[string]struct {
+		term, released uint64
+		expectedBase   uint64
+	}{
+		"a pending change":  {1, 2, 2},
+		"another term":      {2, 2, 1},
+		"an unknown change": {1, 3, 1},
+	} {
+		holder, check, read := newHolderWithPendingChange(nil), new(rowQuery), new(recordingQuery)
+		holder.Submit(freshness.Instant{}, 0, check)
+		holder.AwaitRelease(freshness.Instant{}, 2, read)
+		voters := newScriptedVoters(holder)
+		reply := freshness.ProbeReply[change]{Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: 2, After: 2}
+		voters.answerRound(voterReply{voter: 2, ProbeReply: reply})
+		reply.LastTerm, reply.LastSequence, reply.After = test.term, test.released, test.released
+		reply.ReleasedFloor, reply.Released = test.released, freshness.Position{Sequence: test.released}
+		voters.answerRound(voterReply{voter: 1, ProbeReply: reply})
+		require.Equal(t, test.expectedBase, holder.Base().Sequence, name)
+		require.Equal(t, test.expectedBase == 2, check.isAnswered, name)
+		require.Equal(t, test.expectedBase == 2, read.isAnswered, name)
+	}
+}
+
+func TestBlockedQueryAsksForAGrantOnlyIfTheLeaderAnswersNoProbes(t *testing.T) {
+	for _, leaderFloor := range []uint64{0, 1} {
+		holder := newHolderWithPendingChange(nil)
+		holder.CreateRequest(freshness.Instant{}, false)
+		voters := newScriptedVoters(holder)
+		reply := freshness.ProbeReply[change]{Voters: []uint64{1, 2, 3}, LastTerm: 1, LastSequence: 2, After: 2}
+		leaderReply := reply
+		leaderReply.ReleasedFloor = leaderFloor
+		voters.answerRound(voterReply{voter: 1, ProbeReply: leaderReply})
+		voters.now = 10
+		voters.answerRound(voterReply{voter: 2, ProbeReply: reply})
+		voters.answerRound(voterReply{voter: 3, ProbeReply: reply})
+
+		holder.Submit(freshness.Instant{Monotonic: 5}, 0, new(rowQuery))
+		holder.ObserveRound()
+		require.Equal(t, leaderFloor == 0, holder.NeedsRequest(), "leader_floor=%d", leaderFloor)
+		holder.Tick(freshness.Instant{Monotonic: 20})
+		require.True(t, holder.NeedsRequest(), "leader_floor=%d: no response has come until a tick", leaderFloor)
+	}
+}
+
+func TestOnlyARequestThatNothingAwaitsIsDeferrable(t *testing.T) {
+	holder, now := freshness.NewHolder[change](1, new(table), freshness.Position{}, nil), freshness.Instant{}
+	first := holder.CreateRequest(now, false)
+	require.False(t, first.IsDeferrable, "readiness awaits the first grant")
+	holder.ReceiveGrant(freshness.Grant{Holder: first.Holder, Number: first.Number}, 0)
+	require.True(t, holder.CreateRequest(now, false).IsDeferrable)
+	require.False(t, holder.CreateRequest(now, true).IsDeferrable)
+	holder.SubmitBarrier(now, new(recordingQuery))
+	require.False(t, holder.CreateRequest(now, false).IsDeferrable)
 }

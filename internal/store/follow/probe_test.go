@@ -68,6 +68,22 @@ func TestOnlyTheLeaderOfTheLogsTermReportsAReleasedFloor(t *testing.T) {
 	require.EqualValues(t, 2, voter.appendAndProbe("released", 1, 5).GetReleasedFloor())
 }
 
+func TestLeaderReportsAReleaseButNotAPromise(t *testing.T) {
+	voter := newProbeVoter()
+	publisher := startPublisher(t, voter.hub, Term{Claim: multiraft.Claim{Term: 5}, Inherited: &logentry.Position{Sequence: 1}})
+	entries, position := []*logentry.Entry{{Sequence: 2, CommitTime: 7}}, &logentry.Position{Sequence: 2, Hash: []byte("two")}
+	publisher.Stream(entries, position)
+	require.True(t, publisher.Promise(2))
+	reply := voter.appendAndProbe("two", 1, 5)
+	require.Equal(t, []uint64{2, 0}, []uint64{reply.GetReleasedFloor(), reply.GetReleasedSequence()})
+
+	publisher.Commit(entries, position)
+	replies := voter.answer(new(nodepb.LogProbeRequest)).GetReplies()
+	require.Len(t, replies, 1, "neither the log nor the floor has changed")
+	require.Equal(t, []uint64{2, logentry.ShortenHash(position.GetHash())}, []uint64{replies[0].GetReleasedSequence(), replies[0].GetReleasedHash()})
+	require.EqualValues(t, 7, replies[0].GetReleasedCommitTime())
+}
+
 func TestRoundListsOnlyTheRepliesThatHaveChanged(t *testing.T) {
 	voter := newProbeVoter()
 	answerRound := func(probes ...*nodepb.LogProbe) []*nodepb.ProbeReply {
