@@ -20,6 +20,8 @@ const (
 	coresPerPeakLoop = 4
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
 	maxSendsBetweenPolls = 8
+	// One connection in readLagSamplingPeriod measures Answer.readLag. The period is odd, so that both kinds of callers do.
+	readLagSamplingPeriod = 15
 	// redialDelay follows a failed dial.
 	redialDelay = 100 * time.Millisecond
 )
@@ -173,6 +175,7 @@ func (l *eventLoop) openConnection(ctx context.Context, connection *loopConnecti
 	if !isDetachable {
 		err = fmt.Errorf("socket=%T, expected one from UnaryOptions.DialTLS: %w", socket, errors.ErrUnsupported)
 	} else if err = detachable.transport.detach(); err == nil {
+		detachable.transport.hasArrivalTimes = connection.index%readLagSamplingPeriod == 0 && enableArrivalTimes(detachable.transport.descriptor)
 		connection.socket, connection.session = detachable, session
 		l.dialed <- connection
 		return nil
@@ -409,7 +412,7 @@ func (l *eventLoop) readAnswer(owner *eventLoop, connection *loopConnection) {
 	if connection.reader = nil; l.spareReader != nil {
 		l.spareReader.stop()
 	}
-	l.spareReader = reader
+	l.spareReader, reader.answer.readLag = reader, connection.socket.transport.readLag
 	switch check := connection.check; {
 	case reader.err != nil:
 		owner.closeConnection(connection, reader.err)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,6 +56,9 @@ type detachableSocket struct {
 	handshakeLimit *handshakeLimit
 	isDetached     bool
 	descriptor     int
+	// hasArrivalTimes makes each read set readLag to the time that its input has waited in the socket.
+	hasArrivalTimes bool
+	readLag         time.Duration
 	// isReadable is set by an event, and cleared by a read that has emptied the socket.
 	isReadable bool
 	// waitForInput returns true after the next event, or false if the reader must give up.
@@ -88,7 +92,7 @@ func (s *detachableSocket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	for s.isReadable || s.waitForInput() {
-		count, err := nonblocking.Read(uintptr(s.descriptor), buffer)
+		count, err := s.readOnce(buffer)
 		switch s.isReadable = count == len(buffer); {
 		case count > 0:
 			return count, nil
@@ -99,6 +103,14 @@ func (s *detachableSocket) Read(buffer []byte) (int, error) {
 		}
 	}
 	return 0, net.ErrClosed
+}
+
+func (s *detachableSocket) readOnce(buffer []byte) (count int, err error) {
+	if !s.hasArrivalTimes {
+		return nonblocking.Read(uintptr(s.descriptor), buffer)
+	}
+	count, s.readLag, err = readWithAge(s.descriptor, buffer)
+	return count, err
 }
 
 // Write fails instead of waiting once the socket is detached: one request in flight cannot fill its buffer.

@@ -315,4 +315,7 @@ func (s *checkSender) recordAnswer(check *Check, answer *Answer) {
 	interval.CheckLatency.record(latency)
 	interval.SchedulingLag.record(check.lag)
 	interval.SendLag.record(check.sendLag)
+	if answer.readLag > 0 {
+		interval.ReadLag.record(answer.readLag)
+	}
 }

@@ -26,6 +26,8 @@ type Interval struct {
 	SchedulingLag Histogram `json:"scheduling_lag"`
 	// SendLag adds the time in the queue of a Pool, which includes the wait for an idle connection.
 	SendLag Histogram `json:"send_lag"`
+	// ReadLag is the time from the arrival of an answer in its socket to the read, for a sample of an event loop's checks.
+	ReadLag Histogram `json:"read_lag"`
 
 	FailedCheckCount int64 `json:"failed_check_count"`
 	// FailedWriteCount counts the writes that were refused or not acknowledged within RequestTimeout.
@@ -54,6 +56,7 @@ func (i *Interval) Merge(other *Interval) {
 	i.RevokeLatency.Merge(other.RevokeLatency)
 	i.SchedulingLag.Merge(other.SchedulingLag)
 	i.SendLag.Merge(other.SendLag)
+	i.ReadLag.Merge(other.ReadLag)
 	i.FailedCheckCount += other.FailedCheckCount
 	i.FailedWriteCount += other.FailedWriteCount
 	i.FailedRevocationCount += other.FailedRevocationCount

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/devtools/dataset"
@@ -20,6 +21,9 @@ type Answer struct {
 	// IsRequirementMet confirms that the server has evaluated the check's required scope.
 	IsRequirementMet bool
 	Err              error
+
+	// readLag is a sample for Interval.ReadLag, or zero.
+	readLag time.Duration
 }
 
 // observation is the model's steps for a token's position and account at one moment.

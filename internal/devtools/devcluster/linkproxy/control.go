@@ -67,6 +67,7 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/settings", proxy.handleSettings)
+	mux.HandleFunc("GET /v1/lag", proxy.handleLag)
 	server := &http.Server{Handler: mux, ReadTimeout: controlTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -86,6 +87,10 @@ func (p *Proxy) handleSettings(writer http.ResponseWriter, request *http.Request
 	}
 }
 
+func newControlClient() *http.Client {
+	return &http.Client{Timeout: controlTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+}
+
 // SendSettings returns once the proxy process at controlAddress has applied settings.
 func SendSettings(controlAddress string, settings []Setting) error {
 	body, err := json.Marshal(settings)
@@ -96,8 +101,7 @@ func SendSettings(controlAddress string, settings []Setting) error {
 	if err != nil {
 		return err
 	}
-	client := http.Client{Timeout: controlTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Do(request)
+	response, err := newControlClient().Do(request)
 	if err != nil {
 		return fmt.Errorf("configure link proxy: %w", err)
 	}

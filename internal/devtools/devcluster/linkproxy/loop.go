@@ -29,6 +29,8 @@ type eventLoop struct {
 	// A byte that is written to wakeWriter interrupts the wait.
 	wakeReader, wakeWriter int
 
+	lags lagRecorder
+
 	mutex      sync.Mutex
 	addedPipes []*pipe
 	isStopped  bool
@@ -121,7 +123,7 @@ func (l *eventLoop) processEvents() (isRunning bool) {
 	now := readClock()
 	l.pipes = slices.DeleteFunc(l.pipes, func(current *pipe) (isFinished bool) {
 		if current.getDeadline() <= now {
-			if isFinished = current.sendDueBytes(now); isFinished {
+			if isFinished = current.sendDueBytes(now, &l.lags); isFinished {
 				current.finish()
 			}
 			now = readClock()

@@ -85,12 +85,13 @@ func (p *pipe) getDeadline() time.Duration {
 
 // sendDueBytes writes once to the destination. It requires getDeadline() <= now. The pipe is finished
 // when the end of the stream is next, or the destination has failed.
-func (p *pipe) sendDueBytes(now time.Duration) (isFinished bool) {
+func (p *pipe) sendDueBytes(now time.Duration, lags *lagRecorder) (isFinished bool) {
 	for p.chunks.length > 0 {
 		oldest := p.chunks.getFilledSpan()[0]
 		if oldest.dueTime > now {
 			break
 		}
+		lags.recordLag(now - oldest.dueTime)
 		p.dueByteCount += oldest.byteCount
 		p.isEndDue = oldest.byteCount == 0
 		p.chunks.discardElements(1)

@@ -82,6 +82,9 @@ type TrafficFigures struct {
 	SendLagP50        float64 `json:"send_lag_p50_ms"`
 	SendLagP99        float64 `json:"send_lag_p99_ms"`
 	SendLagP999       float64 `json:"send_lag_p999_ms"`
+	// The read lag is measured only where event loops read the answers.
+	ReadLagP50 float64 `json:"read_lag_p50_ms"`
+	ReadLagP99 float64 `json:"read_lag_p99_ms"`
 
 	CheckCount       int64 `json:"check_count"`
 	WriteCount       int64 `json:"write_count"`
@@ -123,6 +126,8 @@ func ComputeTrafficFigures(series loadgen.Series) TrafficFigures {
 		SendLagP50:            sum.SendLag.PercentileMilliseconds(50),
 		SendLagP99:            sum.SendLag.PercentileMilliseconds(99),
 		SendLagP999:           sum.SendLag.PercentileMilliseconds(99.9),
+		ReadLagP50:            sum.ReadLag.PercentileMilliseconds(50),
+		ReadLagP99:            sum.ReadLag.PercentileMilliseconds(99),
 		CheckCount:            checkCount,
 		WriteCount:            writeCount,
 		RevokeCount:           sum.RevokeLatency.Count(),
