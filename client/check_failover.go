@@ -121,7 +121,7 @@ func (c *Client) runScanner() {
 		current := c.routing.Load()
 		if c.isHedgeDelayAdaptive {
 			c.updateHedgeDelays(current.gateways)
-			c.openStandby(current)
+			c.openStandby(current, now)
 			c.refreshStandbyLatency(current, now)
 		}
 		for _, g := range current.gateways {

@@ -51,6 +51,8 @@ type Client struct {
 	outages               shardOutages
 	// isHedgeDelayAdaptive is set if options.HedgeDelay is the default, and so only an upper bound.
 	isHedgeDelayAdaptive bool
+	// standbyOpenTime, unless zero, is the elapsed time at which a lost standby is replaced. It belongs to the scanner's goroutine.
+	standbyOpenTime time.Duration
 	// Each outcome has its own records, so that they displace none of another outcome.
 	unsettledWrites, committedWrites, rejectedWrites unsettledWrites
 	runningWrites                                    runningWrites

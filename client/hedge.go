@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ const (
 	// minOpenGatewayCount gateways have an open stream, so that a hedge waits for no handshake.
 	minOpenGatewayCount  = 2
 	standbyProbeInterval = time.Second
+	// The replacement of a failed gateway's stream waits for a random part of maxStandbyDelay. Every client of a zone loses
+	// its stream at the same instant, and their handshakes would delay the callers that have no other connection.
+	maxStandbyDelay = 10 * time.Second
 )
 
 // latencyEstimate follows the lower part of a latency distribution: a few answers that wait for an election hardly raise it.
@@ -92,15 +96,24 @@ func (c *Client) updateHedgeDelays(gateways []*gateway) {
 }
 
 // openStandby probes the best unused gateway while checks use only one. That opens its stream and measures its latency.
-func (c *Client) openStandby(current *routing) {
+func (c *Client) openStandby(current *routing, now time.Duration) {
 	isOpen := func(g *gateway) bool { return g.isStandby || g.checkLatency.load() > 0 }
-	openCount, hasChecks := 0, false
+	openCount, hasChecks, isReplacement := 0, false, false
 	for _, g := range current.gateways {
 		if hasChecks = hasChecks || g.hasChecks.Load(); isOpen(g) && g.loadHealth() == healthy {
 			openCount++
+		} else if isOpen(g) {
+			isReplacement = true
 		}
 	}
 	if !hasChecks || openCount >= minOpenGatewayCount {
+		c.standbyOpenTime = 0
+		return
+	}
+	if c.standbyOpenTime == 0 && isReplacement {
+		c.standbyOpenTime = now + rand.N(maxStandbyDelay)
+	}
+	if now < c.standbyOpenTime {
 		return
 	}
 	standby := current.selectGateway(func(g *gateway) int {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ const (
 	// A stream caller hedges a check after hedgeLatencyFactor times its usual latency, within the Go client's bounds.
 	hedgeLatencyFactor = 4
 	minHedgeDelay      = 5 * time.Millisecond
+	// A stream caller replaces a lost connection within maxStandbyDelay, as the Go client does, or once a check needs it.
+	maxStandbyDelay = 10 * time.Second
 	// unaryAttemptTimeout is the time after which a unary caller leaves a gateway that has not answered.
 	unaryAttemptTimeout = 500 * time.Millisecond
 	// failoverDialTimeout is the Go client's connect timeout.
@@ -52,6 +55,8 @@ type failoverCaller struct {
 	failureCount int
 	// nextAttemptTime is when the current check may be sent again.
 	nextAttemptTime time.Duration
+	// standbyDialTime, unless zero, is when a lost connection is replaced.
+	standbyDialTime time.Duration
 	usualLatency    time.Duration
 	lastFailure     error
 }
@@ -191,6 +196,9 @@ func (c *failoverCaller) selectIdleSlot() (selected *callerSlot) {
 }
 
 func (c *failoverCaller) sendCheck(loop *eventLoop, slot *callerSlot, now time.Duration) {
+	if c.standbyDialTime != 0 && now >= c.standbyDialTime {
+		c.startDials()
+	}
 	slot.pendingSerial, slot.sendTime, c.nextAttemptTime = c.checkSerial, now, now+c.computeAttemptTimeout()
 	if err := loop.writeRequest(slot.connection, c.checks[0]); err != nil {
 		c.owner.closeConnection(slot.connection, err)
@@ -262,8 +270,10 @@ func (c *failoverCaller) handleClose(connection *loopConnection, cause error) {
 	if c.failAttempt(slot, cause); !isReplacement {
 		c.moveToNextGateway(slot)
 	}
-	if isReplacement || len(c.slots) > 1 {
+	if isReplacement {
 		c.startDials()
+	} else if len(c.slots) > 1 {
+		c.standbyDialTime = c.owner.checker.getElapsed() + rand.N(maxStandbyDelay)
 	}
 }
 
@@ -279,6 +289,7 @@ func (c *failoverCaller) moveToNextGateway(moved *callerSlot) {
 }
 
 func (c *failoverCaller) startDials() {
+	c.standbyDialTime = 0
 	for slotIndex := range c.slots {
 		if slot := &c.slots[slotIndex]; slot.connection == nil && !slot.isDialing {
 			slot.isDialing = true
