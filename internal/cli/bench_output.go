@@ -94,6 +94,12 @@ func buildBenchFields(report *benchmark.Report) []field {
 	if report.ConnectionCount > 0 {
 		add("lag until the write", "%s", formatPercentiles(report.SendLagP50, report.SendLagP99, report.SendLagP999))
 	}
+	if report.ReadLagP99 > 0 {
+		add("lag until the read", "p50 %.2f ms, p99 %.2f ms", report.ReadLagP50, report.ReadLagP99)
+	}
+	if report.ProxyLagP99 > 0 {
+		add("link proxy's lag", "p50 %.2f ms, p99 %.2f ms", report.ProxyLagP50, report.ProxyLagP99)
+	}
 	if report.PreloadSeconds > 0 {
 		add("preload", "%.1f s", report.PreloadSeconds)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // processorsPerHandshake leaves most of the generator's processors to its event loops.
-const processorsPerHandshake = 4
+const processorsPerHandshake = 3
 
 // handshakeLimit bounds the client handshakes that compute at one time, but not those that wait for a server. Thousands of
 // runnable goroutines would otherwise delay the checks of every other caller, which real callers on separate hosts cannot do.

@@ -82,6 +82,21 @@ func (a coreAssignment) separateGenerator(isVaultBusy bool) {
 	a[proxyName], a[generatorName] = shared[:otherCount/2], shared[otherCount:]
 }
 
+// separateProxy gives the proxy a seventh of the generator's core set. The generator and the vault nodes share the rest.
+// A proxy that waits for a core lengthens every round trip between zones; journal/harness-floor.md has the measurements.
+func (a coreAssignment) separateProxy() {
+	shared := a[generatorName]
+	proxyCount := (len(shared) + 4) / 7
+	for name, cores := range a {
+		if slices.Equal(cores, shared) {
+			a[name] = shared[proxyCount:]
+		}
+	}
+	if proxyCount > 0 {
+		a[proxyName] = shared[:proxyCount]
+	}
+}
+
 // selectDedicatedNodes returns the nodes that get cores of their own, and how many each gets.
 func (o *Options) selectDedicatedNodes(coreCount int, nodes []devcluster.Node, gateways []*tessalyv1.Endpoint) (names []string, coresPerNode int) {
 	if o.CoresPerGateway > 0 {
@@ -119,6 +134,8 @@ func (t *Target) confineProcesses(options *Options, callers *CallerSet) (restore
 	}
 	if options.CoresPerGateway == 0 && options.Callers.Protocol != ProtocolFleet {
 		t.coreSets.separateGenerator(options.Restore != nil || options.Fault == FaultIsolateVault)
+	} else if options.CoresPerGateway == 0 {
+		t.coreSets.separateProxy()
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))
@@ -142,6 +159,18 @@ func (t *Target) confineNode(name string) error {
 		return err
 	}
 	return setProcessAffinity(node.PID, t.coreSets[name])
+}
+
+// lendCoresToGenerator adds the cores of stopped nodes to the generator's, which must make the handshakes of all their callers.
+func (t *Target) lendCoresToGenerator(nodeNames []string) error {
+	cores := t.coreSets[generatorName]
+	if len(cores) == 0 {
+		return nil
+	}
+	for _, name := range nodeNames {
+		cores = slices.Concat(cores, t.coreSets[name])
+	}
+	return setOwnAffinity(cores)
 }
 
 // setOwnAffinity also updates GOMAXPROCS at once, because the generator is sized by it.

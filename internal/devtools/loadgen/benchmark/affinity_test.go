@@ -36,6 +36,14 @@ func TestDefaultCoreSetsAreDisjoint(t *testing.T) {
 	require.Subset(t, assignment.formatCoreSets(), map[string]string{"b1": "6-11", "proxy": "18-20", "vault-a": "21-23", "generator": "24-31"})
 }
 
+func TestFleetLeavesTheProxyItsOwnCores(t *testing.T) {
+	cores, nodes := buildMachine(32)
+	assignment, err := assignCores(cores, nodes, []string{"a1", "b1", "c1"}, 6)
+	require.NoError(t, err)
+	assignment.separateProxy()
+	require.Subset(t, assignment.formatCoreSets(), map[string]string{"b1": "6-11", "proxy": "18-19", "vault-a": "20-31", "generator": "20-31"})
+}
+
 func TestCoreSetsNeedEnoughCoresAndAnOwnCluster(t *testing.T) {
 	for name, test := range map[string]struct {
 		options   Options

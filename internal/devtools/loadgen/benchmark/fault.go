@@ -38,6 +38,10 @@ var Faults = []Fault{
 	FaultDelayNode, FaultDelayApply, FaultSlowDisk, FaultIsolateVault, FaultReconnectStorm,
 }
 
+func (f Fault) stopsNodes() bool {
+	return f == FaultKillZone || f == FaultKillGateway || f == FaultPauseGateway
+}
+
 const (
 	applyDelay = 2 * time.Second
 	syncDelay  = 100 * time.Millisecond

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessaly/registry/internal/devtools/devcluster/linkproxy"
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
@@ -20,6 +21,7 @@ const (
 type period struct {
 	start, end time.Duration
 	cpuTime    CPUTime
+	proxyLags  linkproxy.LagCounts
 	isComplete bool
 }
 
@@ -137,6 +139,7 @@ func (m *measurement) measurePeriod(ctx context.Context, interval *period, proce
 	if err != nil {
 		return err
 	}
+	firstLags := m.target.readProxyLags()
 	if err := procedure(ctx); err != nil {
 		return err
 	}
@@ -145,6 +148,7 @@ func (m *measurement) measurePeriod(ctx context.Context, interval *period, proce
 	}
 	last, err := readCPUAt(interval.end)
 	interval.cpuTime, interval.isComplete = last.subtract(first), err == nil
+	interval.proxyLags = m.target.readProxyLags().Subtract(firstLags)
 	return err
 }
 
@@ -166,6 +170,9 @@ func (m *measurement) injectFault(ctx context.Context) (err error) {
 	m.isFaultInjected = true
 	if m.options.Fault == FaultFlapGateway {
 		return m.flapGateway(ctx)
+	}
+	if callers := m.options.Callers; callers.Protocol == ProtocolFleet && callers.Failover && m.options.Fault.stopsNodes() {
+		return m.target.lendCoresToGenerator(m.failedNodes)
 	}
 	return nil
 }
@@ -202,6 +209,8 @@ func (m *measurement) buildReport(dataset loadgen.Dataset, result *loadgen.Resul
 		},
 		WrongExamples:   result.WrongExamples,
 		FailureExamples: result.FailureExamples,
+		ProxyLagP50:     m.measured.proxyLags.PercentileMilliseconds(50),
+		ProxyLagP99:     m.measured.proxyLags.PercentileMilliseconds(99),
 	}
 	if options.Workload.WriteRate == 0 {
 		m.checkOnly = m.measured

@@ -25,6 +25,9 @@ type Report struct {
 	*VaultLagFigures
 	*RestoreFigures
 	*ImportFigures
+	// The proxy lag is how much later than configured the link proxy delivered bytes, in one direction. It is zero if unknown.
+	ProxyLagP50 float64 `json:"proxy_lag_p50_ms"`
+	ProxyLagP99 float64 `json:"proxy_lag_p99_ms"`
 	// PreloadSeconds is zero if the dataset came from a state file.
 	PreloadSeconds float64 `json:"preload_seconds"`
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/devcluster/linkproxy"
 	"github.com/tessaly/registry/internal/devtools/loadgen"
 )
 
@@ -66,6 +67,15 @@ func (t *Target) readCPU(ctx context.Context) (cpuReading, error) {
 		}
 	}
 	return reading, err
+}
+
+// readProxyLags returns nil for an existing cluster, and if the proxy belongs to a server binary that does not measure its lag.
+func (t *Target) readProxyLags() linkproxy.LagCounts {
+	if t.cluster == nil {
+		return nil
+	}
+	counts, _ := linkproxy.FetchLagCounts(t.cluster.Manifest().ProxyAddress)
+	return counts
 }
 
 // readAgentCPU returns the CPU seconds of all agents. It is zero on a system other than Linux.
