@@ -1,20 +1,17 @@
-# A vault copy signs a gap as permanent although another copy has entries inside it
-
-This bug is open.
+# A vault copy signed a gap as permanent although another copy had entries inside it
 
 **Found by** a model-run test of vault outages.
 
 **How it showed.** An outage overflowed the backlog, so the stores kept only separate runs of entries. One copy started 4 s after the others, whose acknowledgements had let the stores delete those runs.
-It signed the whole gap as permanent, and listed 336 writes where the other copies listed 373. The skipped runs have no image, so the copy loses events and redundancy, but no restorable time.
+It signed the whole gap as permanent, and listed 336 writes where the other copies listed 373. The skipped runs had no image, so the copy lost events and redundancy, but no restorable time.
 
-**Cause.**
+**Cause.** A gap can be divided only in the signed state, and a gap from `AppendAfterGap` is not in that state until the head's segment is finalized. `splitGapAtNextEntry` then divided nothing,
+but reported that the source lacked the entries, although it had answered with one of them. A permanent gap was never divided, so no retry found the run. A store's answer took the same path.
 
-1. `changeGap` changes only a gap of the committed state. A gap from `AppendAfterGap` is not in that state until the head's segment is finalized.
-2. `splitGapAtNextEntry` then splits nothing, but returns `isLacking=true` although the source answered with an entry inside the gap. `fillGap` signs the gap as permanent.
-3. `fillGap` returns before the split if the gap is permanent, so no retry finds the run.
+**Fix.** A source that answers with an entry inside the gap never counts as lacking it. The repair asks for the head to be finalized, and divides the gap in its next pass.
+The retry of permanent gaps also looks for runs inside them, which repairs a copy that has already signed one.
 
-A store's answer takes the same code path, so all copies might skip a run that only one store has. Two attempts did not reproduce that.
+**Test.** `TestRunOfAnotherCopyInsideANewGapIsBackfilled` failed with an open segment before the fix. It now also covers a gap that is already permanent.
+On three stores and three copies with the same delay, all copies listed the same number of writes in two runs of two. Before, the late copy lacked some in three of three.
 
-**Suggested fix.** Return `isLacking=true` only for a position at or after the gap's end, and try the split for permanent gaps too.
-
-**Test.** `TestRunOfAnotherCopyInsideANewGapIsBackfilled` in `internal/vault/ingest` is expected to fail with `is_head_finalized=false`. It passes if the head is finalized before the first repair.
+**Cost.** One early finalization of a segment. Each retry of a permanent gap also reads one batch of entries from each source. This was not timed.

@@ -27,6 +27,15 @@ func (h *harness) startOutage(names ...string) {
 	}
 }
 
+// waitUntilImageWithoutAStore advances the clock, because the image first waits for a store that does not answer.
+func (h *harness) waitUntilImageWithoutAStore(name string) {
+	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
+		if !assert.Len(t, status.GetRestorableIntervals(), 2) {
+			h.clock.Advance(100 * time.Millisecond)
+		}
+	})
+}
+
 func (h *harness) waitUntilImageAfterGap(name string) {
 	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
 		assert.Len(t, status.GetRestorableIntervals(), 2)
@@ -109,7 +118,7 @@ func TestEveryRunThatOneStoreOrCopyHasIsArchived(t *testing.T) {
 			h.cluster.SetHoles("c", func(sequence uint64) bool { return sequence <= 20 || 30 < sequence && sequence <= 50 })
 			h.cluster.SetCut(func(store, _ string) bool { return isStoreLate && store == "c" })
 			h.start("a1")
-			h.waitUntilImageAfterGap("a1")
+			h.waitUntilImageWithoutAStore("a1")
 			h.cluster.SetCut(nil)
 			listExpectedGaps := func(isPermanent bool) []gap {
 				return []gap{{0, entriesMissing, 11, 20, isPermanent}, {0, imageMissing, 21, 30, isPermanent}, {0, entriesMissing, 31, 50, isPermanent}, {0, imageMissing, 51, 60, isPermanent}}
@@ -120,6 +129,26 @@ func TestEveryRunThatOneStoreOrCopyHasIsArchived(t *testing.T) {
 			h.waitUntilArchived("b1", listExpectedGaps(true)...)
 		})
 	}
+}
+
+func TestGapThatALateStoreClosesCostsNoImage(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.addStore("c")
+	h.startOutage("a1")
+	h.write(50)
+	for _, store := range []string{"a", "b"} {
+		h.cluster.SetHoles(store, func(sequence uint64) bool { return sequence <= 50 })
+	}
+	h.cluster.SetCut(func(store, _ string) bool { return store == "c" })
+	h.start("a1")
+	h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 50, false}, gap{0, imageMissing, 51, 60, false})
+	require.Never(t, func() bool {
+		status, err := h.getClient("a1").GetStatus(t.Context(), &vaultv1.GetStatusRequest{})
+		return err == nil && len(status.GetRestorableIntervals()) > 1
+	}, 500*time.Millisecond, 10*time.Millisecond)
+	h.cluster.SetCut(nil)
+	h.waitUntilArchived("a1")
+	require.False(t, slices.ContainsFunc(h.openFirstShard("a1").GetState().GetImages(), (*vaultpb.Image).GetImported))
 }
 
 func TestOneGapCostsACopyOneImage(t *testing.T) {

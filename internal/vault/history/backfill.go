@@ -182,9 +182,14 @@ func (f *gapFiller) commit(ctx context.Context) error {
 	return nil
 }
 
+// Encloses reports whether position is inside the gap, and is neither of its bounds.
+func (g Gap) Encloses(position *logentry.Position) bool {
+	return checkBeyondHead(position, g.After) == nil && checkBeyondHead(g.Last, position) == nil
+}
+
 // SplitGap divides gap at position, so that the entries after that can fill its second part. It does nothing unless position is inside.
 func (s *Shard) SplitGap(ctx context.Context, gap Gap, position *logentry.Position) (isSplit bool, err error) {
-	if isInside := checkBeyondHead(position, gap.After) == nil && checkBeyondHead(gap.Last, position) == nil; !isInside {
+	if !gap.Encloses(position) {
 		return false, nil
 	}
 	return s.changeGap(ctx, gap, func(state *vaultpb.ShardState) { state.Extents = addExtent(state.GetExtents(), position, position) })

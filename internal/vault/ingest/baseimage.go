@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -14,6 +15,8 @@ const (
 	// finalizeTimeout bounds the wait for the position of an image that the stores are sending, while the head stands still.
 	finalizeTimeout      = 5 * time.Second
 	finalizePollInterval = 20 * time.Millisecond
+	// silentStoreTimeout is how long after a gap's opening an image waits for a store that may have the gap's entries.
+	silentStoreTimeout = 3 * time.Second
 )
 
 // runBaseImages is one shard's task, so that neither its entries nor another shard wait for an image.
@@ -38,7 +41,7 @@ func (f *follower) takeCheckedBase(ctx context.Context) error {
 		if f.shard.IsStateChecked(head) || f.shard.CheckFork() != nil {
 			return nil
 		}
-	} else if consequence = "not restorable"; !f.needsImage.Load() {
+	} else if consequence = "not restorable"; !f.needsImage.Load() || f.expectsBackfill(ctx) {
 		return nil
 	} else if added, err := f.addPeerImage(ctx, after, head, store); added || err != nil || f.shard.GetState().GetHeadForked() {
 		return err
@@ -53,6 +56,34 @@ func (f *follower) takeCheckedBase(ctx context.Context) error {
 	return nil
 }
 
+// expectsBackfill reports whether a source may still close the gap that followAfterGap has left, which makes an image needless. The
+// times until the image are not restorable if none does, so the wait is bounded. See journal/bug-needless-image-after-an-outage.md.
+func (f *follower) expectsBackfill(ctx context.Context) bool {
+	now, openTime, gaps := f.options.Clock.Monotonic(), f.gapOpenTime.Load(), f.shard.ListGaps()
+	if openTime == nil || now-*openTime >= minImageGain {
+		return false
+	} else if len(gaps) == 0 {
+		return f.shard.IsRestorable(f.shard.GetHead().GetSequence())
+	}
+	gap := gaps[len(gaps)-1]
+	if !gap.Permanent {
+		_, isComplete := f.options.Stores.ListReplicas(f.shard.GetNumber())
+		offers, hasNextEntry := f.collectOffers(ctx, gap.After)
+		hasSilentStore := !isComplete || slices.ContainsFunc(offers, entryOffer.hasFailed)
+		if hasNextEntry || hasSilentStore && now-*openTime < silentStoreTimeout {
+			return true
+		}
+	}
+	// A backfill may have ended meanwhile.
+	return !slices.ContainsFunc(f.shard.ListGaps(), gap.HasSameBounds) || f.shard.IsRestorable(f.shard.GetHead().GetSequence())
+}
+
+// requestFinalization asks the task that extends the head to finalize it early.
+func (f *follower) requestFinalization() {
+	f.needsFinalization.Store(true)
+	f.shard.RequestAppend()
+}
+
 // waitUntilFinalized asks the task that extends the head to finalize sequence. The image's rows thus take no bandwidth
 // from a backlog that the stores may discard.
 func (f *follower) waitUntilFinalized(ctx context.Context, sequence uint64) {
@@ -62,8 +93,7 @@ func (f *follower) waitUntilFinalized(ctx context.Context, sequence uint64) {
 			head, deadline = current, time.Now().Add(finalizeTimeout)
 		}
 		if head >= sequence {
-			f.needsFinalization.Store(true)
-			f.shard.RequestAppend()
+			f.requestFinalization()
 		}
 		if !wakeup.Sleep(ctx, finalizePollInterval) {
 			return

@@ -30,7 +30,9 @@ type follower struct {
 	startTime time.Duration
 	// needsImage is set when a gap or damage has left the head without a base, and no backfill is about to supply one.
 	needsImage atomic.Bool
-	epochs     knownEpochs
+	// gapOpenTime is the monotonic time at which followAfterGap last skipped entries, or nil.
+	gapOpenTime atomic.Pointer[time.Duration]
+	epochs      knownEpochs
 	// forkedSequence is the last head that a leader's position has contradicted, or zero.
 	forkedSequence atomic.Uint64
 	// nextPermanentRetry and lastGapCount belong to the repair task.

@@ -36,6 +36,11 @@ type entryOffer struct {
 	err   error
 }
 
+// hasFailed reports whether the store has neither offered an entry nor answered that it cannot.
+func (o entryOffer) hasFailed() bool {
+	return o.err != nil && !isOutOfRange(o.err) && status.Code(o.err) != codes.Unimplemented
+}
+
 // followAfterGap follows the store that has the oldest entry after the head, unless some source has the very next one. The stores go on
 // discarding entries meanwhile, so it asks all sources at once, and waits for no image: takeCheckedBase adds that later.
 func (f *follower) followAfterGap(ctx context.Context) (isFollowed bool, err error) {
@@ -49,6 +54,7 @@ func (f *follower) followAfterGap(ctx context.Context) (isFollowed bool, err err
 	}
 	for _, offer := range offers {
 		if offer.err == nil {
+			f.gapOpenTime.Store(new(f.options.Clock.Monotonic()))
 			err := f.followStream(ctx, newStoreSource(offer.replica), offer.request)
 			if errors.Is(err, history.ErrFork) {
 				return true, errors.Join(err, f.shard.SetHeadForked(ctx, true))
@@ -57,7 +63,7 @@ func (f *follower) followAfterGap(ctx context.Context) (isFollowed bool, err err
 			}
 			return true, err
 		}
-		if !isOutOfRange(offer.err) && status.Code(offer.err) != codes.Unimplemented && (err == nil || errors.Is(offer.err, history.ErrFork)) {
+		if offer.hasFailed() && (err == nil || errors.Is(offer.err, history.ErrFork)) {
 			err = fmt.Errorf("source=%s: %w", offer.replica.Store.Name, offer.err)
 		}
 	}

@@ -112,7 +112,7 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 		}
 	}
 	changed, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(after+1, gap.Last.GetSequence()-1), f.shard.AddImage)
-	if err != nil || changed || gap.Permanent {
+	if err != nil || changed {
 		return changed, err
 	}
 	allLack = allLack && peersLack
@@ -126,7 +126,7 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 			return changed, err
 		}
 	}
-	if !allLack {
+	if !allLack || gap.Permanent {
 		return false, nil
 	}
 	return false, f.shard.MarkGapPermanent(ctx, gap)
@@ -139,8 +139,15 @@ func (f *follower) splitGapAtNextEntry(ctx context.Context, gap history.Gap, sou
 	if sourceErr != nil {
 		return false, isOutOfRange(sourceErr), nil
 	}
+	if !gap.Encloses(position) {
+		return false, position.GetSequence() > gap.After.GetSequence(), nil
+	}
+	// Only a finalized segment puts the gap before it into the signed state, where it can be divided.
+	if !f.shard.IsFinalizedThrough(gap.Last.GetSequence()) {
+		f.requestFinalization()
+	}
 	isSplit, err = f.shard.SplitGap(ctx, gap, position)
-	return isSplit, position.GetSequence() > gap.After.GetSequence(), err
+	return isSplit, false, err
 }
 
 // fillEpochBoundary takes what the other copies have of the earlier epochs. This copy may have been behind them when

@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/core/logentry"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -39,10 +37,9 @@ func (singleRunPeer) ReadImage(context.Context, *vaultpb.ReadImageRequest, ...gr
 	return nil, status.Error(codes.OutOfRange, "no image is archived")
 }
 
-// See journal/bug-permanent-gap-skips-run-of-another-copy.md.
 func TestRunOfAnotherCopyInsideANewGapIsBackfilled(t *testing.T) {
-	for _, isHeadFinalized := range []bool{true, false} {
-		t.Run(fmt.Sprint("is_head_finalized=", isHeadFinalized), func(t *testing.T) {
+	for _, condition := range []string{"finalized", "open", "permanent"} {
+		t.Run(condition, func(t *testing.T) {
 			log := historytest.NewLog(0)
 			for range 40 {
 				log.Add(&logentry.Entry{})
@@ -51,8 +48,11 @@ func TestRunOfAnotherCopyInsideANewGapIsBackfilled(t *testing.T) {
 			shard := historytest.OpenArchive(t, options, 1).ListShards()[0]
 			require.NoError(t, shard.Append(t.Context(), log.Entries[:10]))
 			require.NoError(t, shard.AppendAfterGap(t.Context(), log.Entries[30:]))
-			if isHeadFinalized {
+			if condition != "open" {
 				require.NoError(t, shard.Finalize(t.Context()))
+			}
+			if condition == "permanent" {
+				require.NoError(t, shard.MarkGapPermanent(t.Context(), shard.ListGaps()[0]))
 			}
 
 			// The only store has answered the poll, and has no replica.
@@ -62,7 +62,8 @@ func TestRunOfAnotherCopyInsideANewGapIsBackfilled(t *testing.T) {
 				Stores: stores, Peers: []Peer{peer}, Clock: options.Clock, Logger: options.Logger, FlushInterval: time.Hour, ImageInterval: time.Hour,
 			}, shard)
 			require.NoError(t, f.repair(t.Context()))
-			require.NoError(t, shard.Finalize(t.Context()))
+			require.False(t, shard.ListGaps()[0].Permanent)
+			require.NoError(t, f.finalizeIfDue(t.Context()))
 			for range 5 {
 				f.nextPermanentRetry = 0
 				require.NoError(t, f.repair(t.Context()))
@@ -72,14 +73,7 @@ func TestRunOfAnotherCopyInsideANewGapIsBackfilled(t *testing.T) {
 			for _, gap := range shard.ListGaps() {
 				gaps = append(gaps, fmt.Sprintf("%d-%d permanent=%t", gap.After.GetSequence()+1, gap.Last.GetSequence(), gap.Permanent))
 			}
-			assertRunIsBackfilled := func(t assert.TestingT) {
-				assert.Equal(t, []string{"11-15 permanent=true", "21-30 permanent=true"}, gaps)
-			}
-			if isHeadFinalized {
-				assertRunIsBackfilled(t)
-			} else {
-				knownbug.ExpectFailure(t, assertRunIsBackfilled)
-			}
+			require.Equal(t, []string{"11-15 permanent=true", "21-30 permanent=true"}, gaps)
 		})
 	}
 }
