@@ -75,7 +75,10 @@ func TestConsoleApprovesTheJobThatItShows(t *testing.T) {
 
 	c.runBrowserScenario("console_restore.mjs", map[string]func(){
 		"write-before-opening": func() { c.commitWrite(client.CreateAccount{Name: "shop/before"}) },
-		"write-after-opening":  func() { c.waitForArchive(c.commitWrite(client.CreateAccount{Name: "shop/after"}).CommitTime) },
+		"write-after-opening": func() {
+			c.commitWrite(client.IssueToken{Account: "shop/before"})
+			c.waitForArchive(c.commitWrite(client.CreateAccount{Name: "shop/after"}).CommitTime)
+		},
 	}, "CONSOLE_URL="+c.runner.startConsole(), "LIVE_CONSOLE_URL="+c.liveRunner.startConsole(), "VAULT_CONSOLE_URL="+c.vaultRunner.startConsole(),
 		"TARGET_TIME="+formatTime(target), "THIEF="+thief, "AFTER_THEFT_TIME="+formatTime(afterTheft))
 

@@ -85,6 +85,10 @@ func TestMistypedPrincipalIsRefused(t *testing.T) {
 	for _, principal := range []string{mistypePrincipal(thief), "client:absent"} {
 		require.Contains(t, c.runner.runJSON(exitFailure, append(restore, "--changed-by", principal)...).Error.Message, "nothing matched principal="+principal)
 		require.Contains(t, c.runner.runJSON(exitFailure, append(revoke, principal)...).Error.Message, "nothing matched principal="+principal)
+		require.Contains(t, c.runner.runJSON(exitFailure, append(restore, "--block", principal)...).Error.Message, "nothing matched principal="+principal)
+		jobID := c.liveRunner.runRestoreCommand(exitSuccess, "open", "--yes", "--prefix", "pay/", "--to", target, "--block", principal).JobID
+		require.Contains(t, c.vaultRunner.runJSON(exitFailure, "restore", "approve", jobID).Error.Message, "nothing matched principal="+principal)
+		c.liveRunner.runRestoreCommand(exitSuccess, "cancel", jobID)
 	}
 	c.requireValid(stolen.Token)
 
@@ -96,5 +100,5 @@ func TestMistypedPrincipalIsRefused(t *testing.T) {
 	c.runner.decodeJSON(&result, exitSuccess, append(revoke, idle)...)
 	require.True(t, result.MatchedNothing)
 	c.runner.runText(exitSuccess, restore...)
-	c.runner.runText(exitSuccess, restore...)
+	c.runner.runText(exitSuccess, append(restore, "--block", idle)...)
 }

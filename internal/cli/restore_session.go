@@ -135,7 +135,7 @@ func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMetho
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, principal := range registry.ListChangedByPrincipals(request.GetSpecification()) {
+	for _, principal := range slices.Concat(registry.ListChangedByPrincipals(request.GetSpecification()), listVerifiableBlocks(request, plan)) {
 		if plan.GetUndoneWrites()[principal] > 0 || plan.GetStaleSince() != nil {
 			continue
 		} else if err := source.requireKnownPrincipal(ctx, s.app.timeout, principal); err != nil {
@@ -148,6 +148,14 @@ func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMetho
 	accounts.load(ctx, slices.Collect(maps.Keys(plan.GetUndoneWrites())))
 	output.PrincipalAccounts = accounts.accounts
 	return plan, output, nil
+}
+
+// listVerifiableBlocks returns the blocked principals, unless the history lacks entries that may name them. The job then needs an acceptance.
+func listVerifiableBlocks(request *vaultv1.PlanRestoreRequest, plan *vaultv1.RestorePlan) []string {
+	if plan.GetHistoryIncomplete() {
+		return nil
+	}
+	return request.GetSpecification().GetBlockedPrincipals()
 }
 
 // openRestore names the job in an error that leaves the outcome unknown.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -107,6 +108,9 @@ type vaultClient struct {
 	copies []*vaultCopy
 	// alternatives are the copies that the caller asks if these fail.
 	alternatives []*vaultCopy
+	// credentials and stopReloading are set only in a client that has opened its connections.
+	credentials   *pki.Credentials
+	stopReloading context.CancelFunc
 }
 
 // vaultCopy holds the profile's endpoints of one zone.
@@ -116,11 +120,18 @@ type vaultCopy struct {
 }
 
 // openVaultClient returns a client for the vault operator's profile, limited to copyName unless that is empty.
-// The caller closes it.
+// It reloads the profile's TLS files until the caller closes it, because a command can outlast its certificate.
 func (app *application) openVaultClient(copyName string) (*vaultClient, error) {
-	return app.openVaultClientWithTLS(copyName, func(credentials *pki.Credentials, role pki.Role) *tls.Config {
+	opened, err := app.openVaultClientWithTLS(copyName, func(credentials *pki.Credentials, role pki.Role) *tls.Config {
 		return credentials.ClientConfig(role, "")
 	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	opened.stopReloading = cancel
+	go opened.credentials.Watch(ctx, slog.New(slog.DiscardHandler))
+	return opened, nil
 }
 
 func (app *application) openVaultClientWithTLS(copyName string, buildConfig func(*pki.Credentials, pki.Role) *tls.Config) (*vaultClient, error) {
@@ -136,7 +147,7 @@ func (app *application) openVaultClientWithTLS(copyName string, buildConfig func
 	if err != nil {
 		return nil, withExitCode(exitUsage, err)
 	}
-	opened := &vaultClient{role: credentials.Identity().Role}
+	opened := &vaultClient{role: credentials.Identity().Role, credentials: credentials}
 	for _, endpoint := range profile.Endpoints {
 		if copyName != "" && endpoint.Zone != copyName {
 			continue
@@ -159,6 +170,9 @@ func (app *application) openVaultClientWithTLS(copyName string, buildConfig func
 
 // Close closes every connection.
 func (c *vaultClient) Close() error {
+	if c.stopReloading != nil {
+		c.stopReloading()
+	}
 	var errs []error
 	for _, vaultCopy := range c.copies {
 		for _, connection := range vaultCopy.connections {

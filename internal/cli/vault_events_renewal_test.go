@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -20,7 +19,6 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/vault/setup"
 )
 
@@ -79,8 +77,6 @@ func TestEventFollowerPresentsARenewedCertificate(t *testing.T) {
 	require.NoError(t, err)
 	f.run(exitSuccess, "certificate issue %s --yes --dir %s --certificate-file %s --key-file %s",
 		previous.Leaf.Subject.CommonName, f.directory, profile.CertificateFile, profile.KeyFile)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Eventually(t, func() bool { return !bytes.Equal(*recorder.lastCertificate.Load(), previous.Leaf.Raw) },
-			5*time.Second, 20*time.Millisecond, "the follower still presents its previous certificate")
-	})
+	require.Eventually(t, func() bool { return !bytes.Equal(*recorder.lastCertificate.Load(), previous.Leaf.Raw) },
+		2*time.Minute, 20*time.Millisecond, "the follower still presents its previous certificate")
 }

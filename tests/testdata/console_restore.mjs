@@ -33,6 +33,7 @@ await runScenario(async () => {
   await clickButton('Approve');
   assert.match(questions.at(-1), /with prefix shop\/[^]*Accounts: 0 recreated, 1 reverted, 1 removed/);
   await waitForText('job', 'is finished');
+  await waitForText('job', '0 kept, 1 undone, 0 in conflict');
 
   await page.goto(LIVE_CONSOLE_URL);
   await waitForText('vault-summary', 'no profile');

@@ -105,7 +105,7 @@ export async function reviewPlan(parameters) {
     throw new Error("The vault runs an earlier release, which cannot show the diff of a job. Use 'tessaly restore approve'.");
   }
   const content = [
-    createElement('p', 'hint', plan.job_id ? `This is the diff of job ${plan.job_id} at its opening. Later writes take precedence over it.` : ''),
+    createElement('p', 'hint', plan.job_id ? `This is the diff of job ${plan.job_id} at its opening. Most later writes take precedence over it.` : ''),
     createElement('p', '', `${describeSpecification(plan, plan.principal_accounts)}\n${describeChanges(plan)}`),
     ...listWarnings(plan).map((warning) => createElement('p', 'bad', warning)),
     ...buildDiff(plan, diff),

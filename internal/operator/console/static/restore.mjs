@@ -8,7 +8,8 @@ import { describeChanges, describeSpecification, reviewPlan } from './plan.mjs';
 /** @typedef {import('./plan.mjs').Plan} Plan */
 /**
  * @typedef {import('./plan.mjs').Changes & {job_id: string, state: string, opened_by: string, approved_by?: string, shard_count: number,
- *   finished_shard_count: number, cancel_reason?: string, problems?: string[], conflict_count: number, kept_write_count: number}} Job
+ *   finished_shard_count: number, cancel_reason?: string, problems?: string[], conflict_count: number, kept_write_count: number,
+ *   overridden_write_count: number}} Job
  */
 
 const jobPollMilliseconds = 1000;
@@ -93,6 +94,18 @@ export function showJob(action, parameters) {
  */
 function isClosed(job) {
   return job.state === 'finished' || job.state === 'cancelled';
+}
+
+/**
+ * @param {Job} job
+ * @returns {string} an empty string if the report has no such write.
+ */
+function describeConcurrentWrites(job) {
+  if (job.kept_write_count + job.overridden_write_count + job.conflict_count === 0) {
+    return '';
+  }
+  const counts = `${job.kept_write_count} kept, ${job.overridden_write_count} undone, ${job.conflict_count} in conflict`;
+  return `Writes during the restore: ${counts}. 'tessaly restore status' lists them.`;
 }
 
 /** Follows one job until it is closed or signal aborts. Its controls persist across polls, and so keep their focus and state. */
@@ -186,13 +199,12 @@ class JobView {
     this.#isApproved ||= Boolean(job.approved_by) || job.state === 'applying';
     const state = this.#isApproved && job.state === 'open' ? 'approved' : job.state;
     const progress = Object.assign(document.createElement('progress'), { max: job.shard_count, value: job.finished_shard_count });
-    const exceptions = job.conflict_count + job.kept_write_count;
     const status = [
-      createElement('p', job.state === 'finished' ? 'good' : '', `Job ${job.job_id}, opened by ${job.opened_by}, is ${state}. `, progress),
+      createElement('p', job.state === 'finished' && job.conflict_count === 0 ? 'good' : '', `Job ${job.job_id}, opened by ${job.opened_by}, is ${state}. `, progress),
       createElement('p', '', describeSpecification(job)),
       createElement('p', '', job.state === 'open' ? '' : describeChanges(job)),
       createElement('p', 'bad', job.cancel_reason ?? job.problems?.join('\n') ?? ''),
-      createElement('p', 'bad', exceptions > 0 ? `${exceptions} writes during the restore took precedence; 'tessaly restore status' lists them.` : ''),
+      createElement('p', 'bad', describeConcurrentWrites(job)),
     ];
     // An unchanged status keeps the operator's text selection.
     if (!createElement('div', '', ...status).isEqualNode(this.#status)) {
