@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/base/memory"
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 const (
@@ -25,13 +29,19 @@ const (
 type inboundLink struct {
 	multiplexer *Multiplexer
 	stream      *directStream
-	result      chan error
+	// ctx ends when the link is no longer read.
+	ctx    context.Context
+	result chan error
+	// peerID is the Multiplexer ID in the peer's greeting, or zero.
+	peerID atomic.Uint64
 
 	mutex sync.Mutex
 	// readerNumber identifies the current reader.
 	readerNumber uint64
-	// records is the rest of the current frame.
-	records []byte
+	// records is the rest of the current frame. The next one is read into buffer.
+	records, buffer []byte
+	// isInHandler is set while the current reader may use a record.
+	isInHandler bool
 	// deliveryTime is when the reader took its current record or began its tasks, or zero while it reads.
 	deliveryTime time.Time
 }
@@ -41,7 +51,34 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 	if err := stream.sendFrame(frameMessage, binary.LittleEndian.AppendUint64(make([]byte, frameHeaderSize), m.id)); err != nil {
 		return err
 	}
-	link := &inboundLink{multiplexer: m, stream: stream, result: make(chan error, 1)}
+	return m.readLink(call.Context(), stream)
+}
+
+// findGreetedLink returns a connection that a process has opened and reads, or nil.
+func (m *Multiplexer) findGreetedLink(key linkKey) *inboundLink {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, link := range slices.Backward(m.inboundLinks) {
+		if key == (linkKey{link.stream.shared.peerName, link.peerID.Load()}) && link.ctx.Err() == nil {
+			return link
+		}
+	}
+	return nil
+}
+
+func (l *inboundLink) acceptGreeting(peerID uint64) {
+	m := l.multiplexer
+	l.peerID.Store(peerID)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if waiting := m.outboundLinks[linkKey{l.stream.shared.peerName, peerID}]; waiting != nil {
+		wakeup.Signal(waiting.greeted)
+	}
+}
+
+// readLink delivers the records of a link's connection until it fails. ctx must end once readLink has returned.
+func (m *Multiplexer) readLink(ctx context.Context, stream *directStream) error {
+	link := &inboundLink{multiplexer: m, stream: stream, ctx: ctx, result: make(chan error, 1)}
 	m.mutex.Lock()
 	m.inboundLinks = append(m.inboundLinks, link)
 	m.mutex.Unlock()
@@ -65,8 +102,7 @@ func (m *Multiplexer) serveLink(call grpc.ServerStream) error {
 }
 
 func (l *inboundLink) runReader(number uint64) {
-	// A successor may still use the frame of a reader that it has replaced.
-	var frame []byte
+	memory.GrowStack()
 	for idleTime := time.Now(); ; {
 		err := l.handleFrame(number, time.Since(idleTime) > maxStallDuration)
 		if !l.finishFrame(number) {
@@ -74,7 +110,7 @@ func (l *inboundLink) runReader(number uint64) {
 		}
 		readTime := time.Now()
 		if err == nil {
-			err = l.readFrame(&frame)
+			err = l.readFrame()
 		}
 		if err != nil {
 			l.result <- err
@@ -105,8 +141,9 @@ func (l *inboundLink) finishFrame(number uint64) bool {
 	return l.readerNumber == number
 }
 
-func (l *inboundLink) readFrame(frame *[]byte) error {
-	kind, err := l.stream.readFrame(frame)
+// readFrame uses l.buffer without the lock, because a reader is not replaced while it reads.
+func (l *inboundLink) readFrame() error {
+	kind, err := l.stream.readFrame(&l.buffer)
 	if err != nil {
 		return err
 	}
@@ -115,7 +152,7 @@ func (l *inboundLink) readFrame(frame *[]byte) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.records = *frame
+	l.records = l.buffer
 	return nil
 }
 
@@ -125,7 +162,7 @@ func (l *inboundLink) deliverRecords(number uint64) error {
 	defer l.mutex.Unlock()
 	for ; l.readerNumber == number; l.mutex.Lock() {
 		records := l.records
-		if l.deliveryTime = time.Now(); len(records) == 0 {
+		if l.deliveryTime, l.isInHandler = time.Now(), len(records) > 0; len(records) == 0 {
 			return nil
 		}
 		if len(records) < recordHeaderSize || uint64(binary.LittleEndian.Uint32(records[16:])) > uint64(len(records)-recordHeaderSize) {
@@ -134,11 +171,14 @@ func (l *inboundLink) deliverRecords(number uint64) error {
 		end := recordHeaderSize + int(binary.LittleEndian.Uint32(records[16:]))
 		l.records = records[end:]
 		// The record is queued under the lock, so that a successor cannot queue the stream's next one first.
-		target := l.multiplexer.findInbox(binary.LittleEndian.Uint64(records), l.stream.shared.peerName)
-		mustDeliver := target != nil && target.addRecord(record{ownCount: binary.LittleEndian.Uint64(records[8:]), payload: records[recordHeaderSize:end]})
+		inboxID, ownCount := binary.LittleEndian.Uint64(records), binary.LittleEndian.Uint64(records[8:])
+		target := l.multiplexer.findInbox(inboxID, l.stream.shared.peerName)
+		mustDeliver := target != nil && target.addRecord(record{ownCount: ownCount, payload: records[recordHeaderSize:end]})
 		l.mutex.Unlock()
 		if mustDeliver {
 			target.deliverRecords()
+		} else if inboxID == greetingInboxID {
+			l.acceptGreeting(ownCount)
 		}
 	}
 	return nil
@@ -148,6 +188,9 @@ func (l *inboundLink) replaceStalledReader(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.deliveryTime.IsZero() && now.Sub(l.deliveryTime) > maxStallDuration {
+		if l.isInHandler {
+			l.buffer = nil
+		}
 		l.readerNumber, l.deliveryTime = l.readerNumber+1, time.Time{}
 		go l.runReader(l.readerNumber)
 	}

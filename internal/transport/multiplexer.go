@@ -18,7 +18,7 @@ const (
 )
 
 // Multiplexer carries the small messages of all direct streams between this node and a peer on one shared link in each
-// direction. Messages that are sent together then cost one system call and one wake-up at the peer, whose reader runs their
+// direction, which usually are one connection. Messages that are sent together then cost one system call and one wake-up at the peer, whose reader runs their
 // handlers in turn. Each stream keeps its own connection for its authorization, status, failure detection and large
 // messages, and its order across both. See journal/shared-links.md.
 //

@@ -20,8 +20,14 @@ const (
 	// linkMethod is the direct stream of a shared link. The server sends its Multiplexer's ID. Each message of the client is
 	// a sequence of records: inbox_id[8] own_count[8] payload_size[4] payload, little-endian. own_count is the number of
 	// messages that the record's stream has sent on its own connection.
+	//
+	// A record for greetingInboxID has the client's Multiplexer ID in place of own_count, and lets the server send records too.
+	// Earlier releases drop it, like any record for an unknown inbox.
 	linkMethod       = "/" + nodeServicePrefix + "SharedLink/Deliver"
 	recordHeaderSize = 20
+	greetingInboxID  = 0
+	// maxGreetingWait is how long the process with the higher ID waits for its peer's connection before it opens one.
+	maxGreetingWait = 100 * time.Millisecond
 	// An offer is the payload of a probe, which nodes without shared links skip: version[1] multiplexer_id[8] inbox_id[8].
 	offerVersion = 1
 	offerSize    = 17
@@ -60,6 +66,8 @@ type outboundLink struct {
 	stream *directStream
 	// isBacklogged is set if the kernel did not accept the whole of the last frame.
 	isBacklogged atomic.Bool
+	// greeted has a value if the peer's connection may have been added to Multiplexer.inboundLinks.
+	greeted chan struct{}
 	// writeMutex is held from taking frame until it is written.
 	writeMutex sync.Mutex
 
@@ -78,7 +86,7 @@ func (m *Multiplexer) getLink(key linkKey) *outboundLink {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.outboundLinks[key] == nil {
-		link := &outboundLink{multiplexer: m, key: key}
+		link := &outboundLink{multiplexer: m, key: key, greeted: make(chan struct{}, 1)}
 		link.ctx, link.cancel = context.WithCancelCause(m.pool.ctx)
 		m.outboundLinks[key] = link
 		go link.run()
@@ -95,7 +103,18 @@ func (l *outboundLink) run() {
 	l.cancel(err)
 }
 
+// runStream prefers the connection that the peer has opened. TCP then acknowledges a frame with the next one in the other
+// direction, and not with a packet of its own.
 func (l *outboundLink) runStream() error {
+	if accepted := l.waitForGreeting(); accepted != nil {
+		l.open(accepted.stream)
+		select {
+		case <-accepted.ctx.Done():
+			return context.Cause(accepted.ctx)
+		case <-l.ctx.Done():
+			return context.Cause(l.ctx)
+		}
+	}
 	connection, err := l.multiplexer.pool.DialNode(l.key.name, LaneControl)
 	if err != nil {
 		return err
@@ -107,12 +126,34 @@ func (l *outboundLink) runStream() error {
 	stream := opened.(directClientStream).directStream
 	var payload []byte
 	kind, err := stream.readFrame(&payload)
-	if err == nil && kind == frameMessage && len(payload) == 8 && binary.LittleEndian.Uint64(payload) == l.key.multiplexerID {
-		l.stream = stream
-		l.isOpen.Store(true)
-		_, err = stream.readFrame(&payload)
+	if err != nil || kind != frameMessage || len(payload) != 8 || binary.LittleEndian.Uint64(payload) != l.key.multiplexerID {
+		return cmp.Or(err, errors.New("the peer has refused the link"))
 	}
-	return cmp.Or(err, errors.New("the peer has refused or ended the link"))
+	if err := stream.sendFrame(frameMessage, encodeRecord(make([]byte, frameHeaderSize), greetingInboxID, l.multiplexer.id, nil)); err != nil {
+		return err
+	}
+	l.open(stream)
+	return l.multiplexer.readLink(l.ctx, stream)
+}
+
+func (l *outboundLink) open(stream *directStream) {
+	l.stream = stream
+	l.isOpen.Store(true)
+}
+
+// waitForGreeting returns nil if this process is to open the connection. If both do, each sends on its own.
+func (l *outboundLink) waitForGreeting() *inboundLink {
+	m := l.multiplexer
+	accepted := m.findGreetedLink(l.key)
+	if accepted != nil || m.id < l.key.multiplexerID {
+		return accepted
+	}
+	select {
+	case <-l.greeted:
+	case <-time.After(maxGreetingWait):
+	case <-l.ctx.Done():
+	}
+	return m.findGreetedLink(l.key)
 }
 
 // hasSpace requires Multiplexer.mutex. It charges the budget if it returns true.
@@ -139,8 +180,12 @@ func (l *outboundLink) appendRecord(inboxID, ownCount uint64, payload []byte) {
 		l.frame = frameBuffers.Get().(*[]byte)
 		*l.frame = append((*l.frame)[:0], make([]byte, frameHeaderSize)...)
 	}
-	frame := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(*l.frame, inboxID), ownCount)
-	*l.frame = append(binary.LittleEndian.AppendUint32(frame, uint32(len(payload))), payload...)
+	*l.frame = encodeRecord(*l.frame, inboxID, ownCount, payload)
+}
+
+func encodeRecord(frame []byte, inboxID, ownCount uint64, payload []byte) []byte {
+	frame = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(frame, inboxID), ownCount)
+	return append(binary.LittleEndian.AppendUint32(frame, uint32(len(payload))), payload...)
 }
 
 // writeFrame sends the records that are staged. It never waits for the peer.
@@ -170,6 +215,8 @@ type sharedSender struct {
 	nextDelay atomic.Int64
 
 	// Multiplexer.mutex guards the counts of the messages sent each way, and the last sharedCount that the peer was told.
+	// Until there is an offer, offerMutex does, so that a stream which never gets one shares no lock with the others.
+	offerMutex                            sync.Mutex
 	ownCount, sharedCount, announcedCount uint64
 }
 
@@ -188,9 +235,10 @@ func (s *directStream) acceptOffer(payload []byte) {
 	}
 	offer := &linkOffer{key: linkKey{s.shared.peerName, binary.LittleEndian.Uint64(payload[1:])}, inboxID: binary.LittleEndian.Uint64(payload[9:])}
 	offer.isLocal = offer.key == linkKey{m.pool.credentials.Identity().Name, m.id}
-	if s.shared.offer.CompareAndSwap(nil, offer) {
-		s.attachLink()
-	}
+	s.shared.offerMutex.Lock()
+	s.shared.offer.CompareAndSwap(nil, offer)
+	s.shared.offerMutex.Unlock()
+	s.attachLink()
 }
 
 // attachLink is repeated for as long as the link fails to open. Meanwhile the stream uses its own connection.
@@ -267,7 +315,7 @@ func (s *directStream) trySendLocally(inboxID uint64, payload []byte) bool {
 // orderOwnFrame requires s.sendMutex. It makes the next frame of the stream's own connection follow its earlier records.
 func (s *directStream) orderOwnFrame() error {
 	m := s.shared.multiplexer
-	if m == nil {
+	if m == nil || s.shared.tryCountBeforeOffer() {
 		return nil
 	}
 	m.mutex.Lock()
@@ -280,6 +328,17 @@ func (s *directStream) orderOwnFrame() error {
 	s.shared.announcedCount = sharedCount
 	m.flushLinkAndUnlock(s.shared.link.Load())
 	return s.writeFrame(frameSharedCount, binary.LittleEndian.AppendUint64(make([]byte, frameHeaderSize, frameHeaderSize+8), sharedCount))
+}
+
+// tryCountBeforeOffer counts a message of the stream's own connection, unless the stream has an offer.
+func (s *sharedSender) tryCountBeforeOffer() bool {
+	s.offerMutex.Lock()
+	defer s.offerMutex.Unlock()
+	if s.offer.Load() != nil {
+		return false
+	}
+	s.ownCount++
+	return true
 }
 
 // DelayNextSend lets the stream's next message wait up to maxDelay for a frame that its shared link sends anyway. It
