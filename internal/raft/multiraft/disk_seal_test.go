@@ -357,6 +357,7 @@ func TestResumedSealedDiskOutlastsAnIncarnationThatWasNeverVerified(t *testing.T
 	sealed.isIsolated.Store(false)
 	c.stores[1].start()
 	waitUntil(t, "store 1 knows the higher incarnation", func() bool { return c.stores[1].host.incarnations.getHighest(sealed.id) == incarnations[1] })
+	require.NoError(t, c.stores[1].host.log.WaitDurable())
 	c.stores[1].stop()
 
 	copies[incarnations[0]]()
