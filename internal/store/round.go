@@ -20,6 +20,9 @@ const (
 	// revocationRoundInterval replaces it for a round that has a revocation. See journal/revocation-latency.md.
 	roundInterval           = 3 * time.Millisecond
 	revocationRoundInterval = 500 * time.Microsecond
+	// A round without a revocation also waits for the release of the earlier ones, until maxRoundInterval. So rounds
+	// follow the time of a commit, and share their frames with its replies. See journal/frames-per-write.md.
+	maxRoundInterval = 2 * roundInterval
 	// No write waits while rounds are idleRoundInterval apart on average, in bursts of up to idleRoundBurst.
 	idleRoundInterval = 5 * time.Millisecond
 	idleRoundBurst    = 4
@@ -83,7 +86,9 @@ func (s *roundScheduler) schedule(target *leader) {
 func (s *roundScheduler) addUnreleased(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unreleasedCount += count
+	if s.unreleasedCount += count; s.unreleasedCount == 0 {
+		s.startRoundIfDue()
+	}
 }
 
 // startRoundIfDue sets the timer otherwise. It requires s.mutex.
@@ -94,12 +99,7 @@ func (s *roundScheduler) startRoundIfDue() {
 	now := time.Now()
 	elapsed := min(now.Sub(s.startTime), max(idleRoundBurst*idleRoundInterval, fanout.MaxInterval))
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
-	interval := s.hub.GetFanOutInterval()
-	if isBusy := s.isOverlapped && credit < idleRoundInterval; isBusy && s.hasRevocation {
-		interval = max(interval, revocationRoundInterval)
-	} else if isBusy {
-		interval = max(interval, roundInterval)
-	}
+	interval := max(s.hub.GetFanOutInterval(), s.computeInterval(credit))
 	if elapsed < interval {
 		if s.timerDelay != interval {
 			s.timerDelay = interval
@@ -114,6 +114,20 @@ func (s *roundScheduler) startRoundIfDue() {
 	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
 	s.unreleasedCount++
 	s.multiplexer.Post(s.runRound)
+}
+
+// computeInterval returns the shortest time between the last round and the next. It requires s.mutex.
+func (s *roundScheduler) computeInterval(idleCredit time.Duration) time.Duration {
+	switch {
+	case !s.isOverlapped || idleCredit >= idleRoundInterval:
+		return 0
+	case s.hasRevocation:
+		return revocationRoundInterval
+	case s.unreleasedCount > 0:
+		return maxRoundInterval
+	default:
+		return roundInterval
+	}
 }
 
 func (s *roundScheduler) takeLeaders() []*leader {

@@ -46,6 +46,7 @@ type link struct {
 	deferralTimer     *time.Timer
 	isDeferralPending bool
 	// isBusy is set if the last two batches that a write waited for were within deferralTimeout. urgentTime is that of the last.
+	// Only appends merge, so the other lane is never busy.
 	isBusy     bool
 	urgentTime time.Time
 
@@ -102,7 +103,7 @@ func (l *link) flush() {
 		items := l.takeQueue()
 		if slices.ContainsFunc(items, func(item outgoing) bool { return !item.isDeferrable }) {
 			now := time.Now()
-			l.isBusy, l.urgentTime = now.Sub(l.urgentTime) < deferralTimeout, now
+			l.isBusy, l.urgentTime = l.lane == transport.LaneAppend && now.Sub(l.urgentTime) < deferralTimeout, now
 		} else if len(items) > 0 && !hasWaited {
 			transport.DelayNextSend(l.stream.Context(), deferralTimeout)
 		}

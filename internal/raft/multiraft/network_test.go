@@ -79,8 +79,9 @@ func startNetworkCluster(t testing.TB) *networkCluster {
 		members.Nodes = append(members.Nodes, member)
 		credentials := authority.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: member.Name})
 		pool, server := transport.NewPool(credentials, cache, nil), transport.NewNodeServer(credentials)
+		pool.Multiplexer().RegisterService(server)
 		host, err := Open(Options{
-			StoreID: storeID, Directory: t.TempDir(), RuntimeDirectory: t.TempDir(), Dialer: pool,
+			StoreID: storeID, Directory: t.TempDir(), RuntimeDirectory: t.TempDir(), Dialer: pool, Multiplexer: pool.Multiplexer(),
 			ElectionTimeout: time.Second, Logger: slog.New(slog.DiscardHandler),
 			AuthorizeStore: func(context.Context, uint64) error { return nil },
 			OpenStateMachine: func(replica *Replica) (StateMachine, error) {
