@@ -162,19 +162,13 @@ func (s *roundScheduler) runRound() {
 	// A slow evaluation may have outlasted the round's own cork.
 	defer s.multiplexer.Cork().Release()
 	s.hub.DispatchRound(func() {
-		hasRevocation := false
 		for index, scheduled := range leaders {
 			if proposals[index] != nil {
-				hasRevocation = hasRevocation || slices.ContainsFunc(proposals[index].jobs, func(proposed *job) bool { return proposed.Priority == PriorityRevocation })
 				scheduled.proposeJobs(proposals[index])
 				scheduled.mutex.Unlock()
 			}
 		}
-		if hasRevocation {
-			s.host.Flush()
-		} else {
-			s.host.FlushDeferringSpares()
-		}
+		s.host.Flush()
 	})
 }
 

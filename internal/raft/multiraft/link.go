@@ -45,9 +45,10 @@ type link struct {
 	isStaged          bool
 	deferralTimer     *time.Timer
 	isDeferralPending bool
-	// isBusy is set if the last two batches with entries were within deferralTimeout. appendTime is that of the last.
+	// isBusy is set if the last two batches that a write waited for were within deferralTimeout. urgentTime is that of the last.
+	// Only appends merge, so the other lane is never busy.
 	isBusy     bool
-	appendTime time.Time
+	urgentTime time.Time
 
 	// sendMutex guards the remaining fields, and is held from taking the queue until it has been sent.
 	sendMutex sync.Mutex
@@ -61,7 +62,7 @@ type link struct {
 
 func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
 	l := &link{host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes, signal: make(chan struct{}, 1)}
-	l.deferralTimer = time.AfterFunc(deferralTimeout, func() { l.flush(false) })
+	l.deferralTimer = time.AfterFunc(deferralTimeout, l.flush)
 	h.startTask(l.run)
 	return l
 }
@@ -89,7 +90,7 @@ func (l *link) enqueue(item outgoing) {
 }
 
 // flush never blocks.
-func (l *link) flush(defersSpares bool) {
+func (l *link) flush() {
 	hasSendMutex := l.sendMutex.TryLock()
 	if hasSendMutex {
 		defer l.sendMutex.Unlock()
@@ -98,13 +99,13 @@ func (l *link) flush(defersSpares bool) {
 	l.mutex.Lock()
 	l.isStaged = false
 	if canSend && !l.needsLoad && l.queueBytes <= maxInlineBytes {
+		hasWaited := l.isDeferralPending
 		items := l.takeQueue()
-		if slices.ContainsFunc(items, func(item outgoing) bool { return len(item.message.GetEntries()) > 0 }) {
+		if slices.ContainsFunc(items, func(item outgoing) bool { return !item.isDeferrable }) {
 			now := time.Now()
-			l.isBusy, l.appendTime = now.Sub(l.appendTime) < deferralTimeout, now
-		}
-		if maxDelay := computeMaxDelay(items, defersSpares); maxDelay > 0 {
-			transport.DelayNextSend(l.stream.Context(), maxDelay)
+			l.isBusy, l.urgentTime = l.lane == transport.LaneAppend && now.Sub(l.urgentTime) < deferralTimeout, now
+		} else if len(items) > 0 && !hasWaited {
+			transport.DelayNextSend(l.stream.Context(), deferralTimeout)
 		}
 		l.mutex.Unlock()
 		l.sendItems(items)
@@ -114,21 +115,6 @@ func (l *link) flush(defersSpares bool) {
 		wakeup.Signal(l.signal)
 	}
 	l.mutex.Unlock()
-}
-
-// computeMaxDelay returns how long a batch may wait in the shared link for another stream's frame.
-func computeMaxDelay(items []outgoing, defersSpares bool) (maxDelay time.Duration) {
-	for _, item := range items {
-		switch {
-		case defersSpares && item.isForSpare:
-			maxDelay = maxSpareAppendDelay
-		case item.isDeferrable:
-			maxDelay = max(maxDelay, deferralTimeout)
-		default:
-			return 0
-		}
-	}
-	return maxDelay
 }
 
 // takeQueue requires both mutexes. The caller passes the result to sendItems.

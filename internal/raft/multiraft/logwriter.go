@@ -58,7 +58,7 @@ func (w *logWriter) submitAppend(pending storageAppend) {
 	w.unsyncedWriteCount++
 	output, leaderID := &r.host.output, r.leadership.LeaderID
 	isAppend := !r.leadership.IsLeader && leaderID != 0 && len(pending.write.Entries) > 0
-	pending.isSpare = isAppend && r.isSpare(leaderID, r.host.options.StoreID)
+	pending.isSpare = isAppend && output.expectsFrame() && r.configuration.isSpareFollower(leaderID, r.host.options.StoreID, r.host.isResponsiveFollower)
 	if isAppend && !pending.isSpare {
 		pending.leader = r.host.getPeer(leaderID)
 		pending.leader.pendingAcknowledgementCount.Add(1)

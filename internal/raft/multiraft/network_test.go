@@ -116,7 +116,6 @@ func (c *networkCluster) proposeRound(round int, data []byte) (proposed []networ
 	for group := uint32(round % networkStoreCount); group < networkGroupCount; group += networkStoreCount {
 		proposed = append(proposed, c.queueProposal(group, data))
 	}
-	c.hosts[round%networkStoreCount].flushOutput(round%5 < 3)
 	c.flushHosts()
 	return proposed
 }

@@ -106,16 +106,10 @@ func (o *stagedOutput) takeLink() *link {
 
 // Flush sends the queued proposals of all groups, and starts their log write. It waits for neither a
 // peer nor a disk, but performs system calls, so the caller should hold no contended lock.
-func (h *Host) Flush() { h.flushOutput(false) }
-
-// FlushDeferringSpares is Flush that lets the appends to spare followers wait for another frame to their stores. A commit is
-// then up to maxSpareAppendDelay later if a needed follower is slow.
-func (h *Host) FlushDeferringSpares() { h.flushOutput(true) }
-
-func (h *Host) flushOutput(defersSpares bool) {
+func (h *Host) Flush() {
 	h.output.isStaged.Store(false)
 	for l := h.output.takeLink(); l != nil; l = h.output.takeLink() {
-		l.flush(defersSpares)
+		l.flush()
 	}
 	if h.output.isLogWriteDue.Swap(false) {
 		h.flushLog()

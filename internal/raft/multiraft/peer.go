@@ -110,8 +110,6 @@ type outgoing struct {
 	previousProposal []*raftpb.Entry
 	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.
 	isDeferrable bool
-	// isForSpare marks an append that its commit probably does not need. FlushDeferringSpares lets it wait.
-	isForSpare bool
 }
 
 func (o outgoing) estimateSize() int {

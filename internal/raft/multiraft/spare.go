@@ -7,14 +7,11 @@ import (
 
 // A commit needs only some of a leader's followers, and a log frame costs more than all other work for its entries. So
 // the remaining followers are spares: like the leader, they let their writes wait for a frame that another group needs.
-// The leader's append may also wait, for a frame that it sends to that store anyway. No rule depends on this, only the time of
-// an acknowledgement. See journal/spare-follower.md and journal/frames-per-write.md.
+// No rule depends on this, only the time of an acknowledgement. See journal/spare-follower.md.
 
 const (
 	// maxSpareDelay bounds a spare's wait for a frame. It exceeds the interval between a busy store's rounds.
 	maxSpareDelay = 3 * time.Millisecond
-	// maxSpareAppendDelay bounds the wait of a leader's append to a spare, unless its round has a revocation.
-	maxSpareAppendDelay = 8 * time.Millisecond
 	// A spare relies on a follower whose last health report is at most maxSpareReportTicks old, and whose fsyncs take at
 	// most maxSpareSyncLead longer than its own.
 	maxSpareReportTicks = 2 * healthReportTicks
@@ -27,11 +24,6 @@ func (c Configuration) isSpareFollower(leader, self uint64, isUsable func(storeI
 	return slices.Contains(c.Voters, self) && self != leader && c.HasQuorum(func(voter uint64) bool {
 		return voter == leader || voter-leader < self-leader && isUsable(voter)
 	})
-}
-
-// isSpare is false on a store that has not just followed another group, because it expects no frame to share. It requires r.mutex.
-func (r *Replica) isSpare(leaderID, followerID uint64) bool {
-	return r.host.output.expectsFrame() && r.configuration.isSpareFollower(leaderID, followerID, r.host.isResponsiveFollower)
 }
 
 // isResponsiveFollower reports whether another store is likely to acknowledge an entry as soon as this one would.

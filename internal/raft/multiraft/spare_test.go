@@ -3,7 +3,6 @@ package multiraft
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -34,23 +33,4 @@ func TestEachOfThreeStoresIsTheSpareOfOneLeader(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[uint64][]uint64{5: {1 << 63}, 9: {5}, 1 << 63: {9}}, spares)
-}
-
-func TestBatchWaitsOnlyIfAllItsItemsMay(t *testing.T) {
-	urgent, notice, spareAppend := outgoing{}, outgoing{isDeferrable: true}, outgoing{isForSpare: true}
-	for index, each := range []struct {
-		items        []outgoing
-		defersSpares bool
-		expected     time.Duration
-	}{
-		{nil, true, 0},
-		{[]outgoing{notice}, false, deferralTimeout},
-		{[]outgoing{notice, urgent}, false, 0},
-		{[]outgoing{notice, spareAppend}, false, 0},
-		{[]outgoing{spareAppend, notice}, true, maxSpareAppendDelay},
-		{[]outgoing{spareAppend, urgent}, true, 0},
-		{[]outgoing{urgent, spareAppend}, true, 0},
-	} {
-		require.Equal(t, each.expected, computeMaxDelay(each.items, each.defersSpares), "case_index=%d", index)
-	}
 }

@@ -211,7 +211,6 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		// No write waits for an append that only carries a new commit index.
 		r.host.getPeer(message.GetTo()).appendLink.enqueue(outgoing{
 			log: r.log, message: message, previousProposal: r.comparer.findPreviousProposal(message), isDeferrable: len(message.GetEntries()) == 0,
-			isForSpare: len(message.GetEntries()) > 0 && r.isSpare(r.host.options.StoreID, message.GetTo()),
 		})
 	default:
 		r.host.sendMessage(r.log, message, false)
