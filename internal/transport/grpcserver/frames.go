@@ -93,7 +93,7 @@ func (c *connection) handleHeaders(frame *http2.HeadersFrame) error {
 		return nil
 	}
 	call := &stream{
-		connection: c, id: id, method: request.method, origin: request.origin, deadline: request.deadline,
+		connection: c, socket: c.socket.Connection, id: id, method: request.method, origin: request.origin, deadline: request.deadline,
 		metadataBytes: request.metadataBytes, charge: connlimit.Charge{Ticket: c.socket.ticket},
 		isRequestEnded: isEnded, receiveWindow: c.server.options.StreamWindow, sendWindow: c.streamSendWindow,
 	}

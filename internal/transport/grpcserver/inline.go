@@ -28,7 +28,7 @@ func (c *Call) Post(task func()) {
 		go task()
 		return
 	}
-	c.connection.socket.Post((*stream)(c), task)
+	c.socket.Post((*stream)(c), task)
 }
 
 // RunTask implements poller.TaskOwner.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 var errStreamClosed = status.Error(codes.Canceled, "the call has ended")
@@ -21,9 +22,11 @@ var errStreamClosed = status.Error(codes.Canceled, "the call has ended")
 // stream is one call. It implements grpc.ServerStream.
 type stream struct {
 	connection *connection
-	method     *method
-	origin     *origin
-	deadline   time.Time
+	// socket is that of connection. Posting a task then reads nothing else of the connection, which is in another processor's cache.
+	socket   *poller.Connection
+	method   *method
+	origin   *origin
+	deadline time.Time
 	// cancelable is created under the connection's mutex when it is first needed, so a call that never waits
 	// has no channel and no timer.
 	cancelable atomic.Pointer[cancelableContext]

@@ -2,7 +2,7 @@
 //
 // The runtime's poller wakes a thread for most messages, makes a read that finds nothing after each, and leaves
 // a stack per connection for the garbage collector to scan. Here ready connections wait in a queue for their turn, and
-// another runner starts only when that queue grows old. journal/event-loops.md has the measurements.
+// another runner starts only when that queue grows long or old. journal/event-loops.md has the measurements.
 //
 // A Connection is attached to the runtime's poller, where it behaves like any net.Conn, or detached from it.
 // A detached one attaches itself before any operation waits, so a slow peer never delays the other connections.
@@ -157,11 +157,18 @@ func (p *Poller) removeConnection(fileDescriptor int) {
 
 // queueTasks gives a paused connection a turn for its tasks.
 func (p *Poller) queueTasks(fileDescriptor int) {
+	now := ReadClock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: ReadClock()})
-	p.requestRunnerIfIdle()
+	if p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: now}); p.isQueueLong() {
+		p.requestRunner(p.processorCount)
+	} else {
+		p.requestRunnerIfIdle()
+	}
 }
+
+// isQueueLong requires the mutex.
+func (p *Poller) isQueueLong() bool { return p.queue.length > maxTurnsPerRunner*p.runnerCount }
 
 // requeueInput gives a connection that has not read all of its input another turn.
 func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {

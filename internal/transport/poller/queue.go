@@ -2,17 +2,20 @@ package poller
 
 import "time"
 
-// priority orders the turns. A higher one cannot starve a lower: urgent connections carry little, and input causes every task.
+// priority orders the turns. None can starve another: urgent connections carry little, and input causes every task.
 type priority int
 
 const (
 	priorityUrgent priority = iota
-	// priorityTasks completes requests before new ones are read, so the backlog of an overload stays in the kernel.
-	priorityTasks
+	// priorityInput precedes tasks. Input that waited behind a round's answers would join one large round, and so repeat the wait.
 	priorityInput
+	priorityTasks
 
 	priorityCount
 )
+
+// maxTaskDelay is the wait from which tasks precede input, so the backlog of an overload stays in the kernel.
+const maxTaskDelay = time.Millisecond
 
 // turn lets a connection run its tasks, and also read if hasInput is true.
 type turn struct {
@@ -46,10 +49,12 @@ func (q *turnQueue) add(class priority, added turn) {
 }
 
 // take requires a queue that is not empty.
-func (q *turnQueue) take() turn {
-	ring := &q.rings[0]
-	for class := 1; ring.length == 0; class++ {
-		ring = &q.rings[class]
+func (q *turnQueue) take(now time.Duration) turn {
+	ring := &q.rings[priorityUrgent]
+	if ring.length == 0 {
+		if ring = &q.rings[priorityInput]; ring.length == 0 || q.rings[priorityTasks].getAge(now) >= maxTaskDelay {
+			ring = &q.rings[priorityTasks]
+		}
 	}
 	taken := ring.turns[ring.first]
 	ring.first = (ring.first + 1) & (len(ring.turns) - 1)
@@ -61,9 +66,14 @@ func (q *turnQueue) take() turn {
 // getAge returns how long the oldest turn has waited, or zero.
 func (q *turnQueue) getAge(now time.Duration) (age time.Duration) {
 	for class := range q.rings {
-		if ring := &q.rings[class]; ring.length > 0 {
-			age = max(age, now-ring.turns[ring.first].readyTime)
-		}
+		age = max(age, q.rings[class].getAge(now))
 	}
 	return age
+}
+
+func (r *turnRing) getAge(now time.Duration) time.Duration {
+	if r.length == 0 {
+		return 0
+	}
+	return now - r.turns[r.first].readyTime
 }

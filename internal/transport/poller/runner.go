@@ -11,6 +11,8 @@ import (
 const (
 	// maxQueueAge is the wait for a turn from which another runner is requested. A larger one saves thread wake-ups.
 	maxQueueAge = 100 * time.Microsecond
+	// maxTurnsPerRunner is the queue's length from which another runner is requested at once. That many short turns take maxQueueAge.
+	maxTurnsPerRunner = 6
 	// collectInterval bounds the time for which a queue that is not empty hides urgent input.
 	collectInterval = 50 * time.Microsecond
 
@@ -96,10 +98,10 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 		return slot{}, turn{}, false
 	}
 	p.observeProgress(now)
-	next = p.queue.take()
+	next = p.queue.take(now)
 	state = p.slots[next.fileDescriptor]
 	p.slots[next.fileDescriptor].isQueued = state.isQueued && !next.hasInput
-	if p.queue.getAge(now) > maxQueueAge {
+	if p.isQueueLong() || p.queue.getAge(now) > maxQueueAge {
 		p.requestRunner(p.processorCount)
 	}
 	return state, next, true
