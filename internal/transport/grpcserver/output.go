@@ -12,15 +12,15 @@ import (
 
 const (
 	frameHeaderBytes = 9
+	// minOutputBytes holds the frames of a typical response, so that their buffer does not grow.
+	minOutputBytes = 1000
 	// maxReaderWriteBytes is the most that the reader writes itself. A larger write is likely to block.
 	maxReaderWriteBytes = 64 << 10
 )
 
-var outputPool = sync.Pool{New: func() any { return new([]byte) }}
-
 // output queues a connection's frames. The connection's mutex guards it.
 type output struct {
-	// frames is from outputPool, and nil if nothing is queued.
+	// frames is from acquireStorage, and nil if nothing is queued.
 	frames *[]byte
 	// isFlushing is true while one goroutine is responsible for writing frames.
 	isFlushing bool
@@ -46,12 +46,17 @@ func (o *output) size() int {
 
 // addFrame queues a frame whose payload is the concatenation of parts.
 func (o *output) addFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, parts ...[]byte) {
-	if o.frames == nil {
-		o.frames = outputPool.Get().(*[]byte)
-	}
 	size := 0
 	for _, part := range parts {
 		size += len(part)
+	}
+	if requiredBytes := o.size() + frameHeaderBytes + size; o.frames == nil {
+		o.frames = acquireStorage(max(requiredBytes, minOutputBytes))
+	} else if requiredBytes > cap(*o.frames) {
+		grown := acquireStorage(requiredBytes)
+		*grown = append(*grown, *o.frames...)
+		releaseStorage(o.frames)
+		o.frames = grown
 	}
 	frames := append(*o.frames, byte(size>>16), byte(size>>8), byte(size), byte(frameType), byte(flags))
 	frames = binary.BigEndian.AppendUint32(frames, streamID)
@@ -152,9 +157,7 @@ func (c *connection) writeFrames() (hasMore bool) {
 	if _, err := c.secure.Write(*frames); err != nil {
 		c.close()
 	}
-	if *frames = (*frames)[:0]; cap(*frames) <= maxPooledOutputBytes {
-		outputPool.Put(frames)
-	}
+	releaseStorage(frames)
 	c.mutex.Lock()
 	if c.output.isFlushing = c.output.frames != nil; !c.output.isFlushing {
 		c.output.releaseSpace()

@@ -6,8 +6,6 @@ const (
 	maxDataOutputBytes = 128 << 10
 	// maxOutputBytes is the largest size at which the reader waits.
 	maxOutputBytes = 2 * maxDataOutputBytes
-	// maxPooledOutputBytes bounds the buffer that a connection without a charge can get from outputPool.
-	maxPooledOutputBytes = 64 << 10
 	// chargePerOutputByte covers the queued frames and those being written, each up to the size at which the reader waits.
 	chargePerOutputByte = 4
 )

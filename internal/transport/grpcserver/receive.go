@@ -3,9 +3,7 @@ package grpcserver
 import (
 	"encoding/binary"
 	"io"
-	"math/bits"
 	"net/http"
-	"sync"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -20,24 +18,17 @@ const messagePrefixBytes = 5
 // maxUnchargedBytes is the largest buffer, or metadata, that a call holds without a charge for it. It exceeds a check's.
 const maxUnchargedBytes = 2 << 10
 
-// storagePools[n] holds *[]byte values with a capacity of 2^n bytes.
-var storagePools [bits.UintSize]sync.Pool
-
 // receiveBuffer holds DATA contiguously, so that its memory is at most twice the bytes received, whatever the
 // frames' sizes and the length that a message claims. The zero value is empty.
 type receiveBuffer struct {
-	// storage is from storagePools, and unread is a part of it.
+	// storage is from acquireStorage, and unread is a part of it.
 	storage *[]byte
 	unread  []byte
 }
 
 func (b *receiveBuffer) add(data []byte) {
 	if size := len(b.unread) + len(data); size > cap(b.unread) {
-		exponent := bits.Len(uint(size))
-		storage, found := storagePools[exponent].Get().(*[]byte)
-		if !found {
-			storage = new(make([]byte, 0, 1<<exponent))
-		}
+		storage := acquireStorage(size)
 		unread := append(*storage, b.unread...)
 		b.release()
 		b.storage, b.unread = storage, unread
@@ -57,10 +48,7 @@ func (b *receiveBuffer) take(size int) (taken receiveBuffer) {
 }
 
 func (b *receiveBuffer) release() {
-	// A pool counts as live heap, which the garbage collector lets the process double.
-	if b.storage != nil && cap(*b.storage) <= maxPooledMessageBytes {
-		storagePools[bits.TrailingZeros(uint(cap(*b.storage)))].Put(b.storage)
-	}
+	releaseStorage(b.storage)
 	*b = receiveBuffer{}
 }
 
