@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
@@ -14,71 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/gateway/barrier"
-	"github.com/tessaly/registry/internal/gateway/index"
-	"github.com/tessaly/registry/internal/nodepb"
 )
-
-// checkFixture is a gateway whose only shard has one voter, which the test plays.
-type checkFixture struct {
-	*Gateway
-	t     testing.TB
-	shard *shard
-	link  *freshness.Link
-	admin caller
-	// lastSequence is that of the last row.
-	lastSequence uint64
-}
-
-const fixtureAdminAccount = "admins/checker"
-
-func newCheckFixture(t testing.TB) *checkFixture {
-	g := buildGateway()
-	g.metrics.denials.logger = slog.New(slog.DiscardHandler)
-	f := &checkFixture{Gateway: g, t: t, shard: g.getShards()[0], link: g.prober.links.Open(1)}
-	require.NoError(t, g.options.Topology.Update(&nodepb.Topology{Version: 1, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{}}}))
-	require.NoError(t, f.shard.install(index.New(1), 1, freshness.Position{}, 0))
-	t.Cleanup(f.shard.unloadLocked)
-	require.True(t, f.shard.holder.Subscribe(1))
-	f.admin = caller{gateway: g, adminToken: f.issueToken(fixtureAdminAccount, "tessaly:check")}
-	f.admin.parseAdminToken()
-	return f
-}
-
-func (f *checkFixture) commitRow(key []byte, row interface{ MarshalVT() ([]byte, error) }) {
-	value, err := row.MarshalVT()
-	require.NoError(f.t, err)
-	change := new(index.Change)
-	require.NoError(f.t, change.DecodeMutation(&logentry.Mutation{Key: key, Value: value}))
-	f.lastSequence++
-	require.True(f.t, f.shard.holder.Receive(freshness.Update[*index.Change]{
-		After: f.lastSequence - 1, Through: f.lastSequence, Released: freshness.Position{Sequence: f.lastSequence},
-		Changes: []freshness.SequencedChange[*index.Change]{{Sequence: f.lastSequence, Change: change}},
-	}))
-}
-
-func (f *checkFixture) putAccount(account string, scopes ...string) {
-	f.commitRow(logentry.NameKey(logentry.KindAccount, account), &logentry.AccountRow{Uid: 1, Scopes: scopes, CreatedSequence: 1})
-}
-
-func (f *checkFixture) issueToken(account string, scopes ...string) (secret string) {
-	f.putAccount(account, scopes...)
-	secret, id := token.Generate(token.SlotOf(account), token.ExpiryAt(time.Now().Add(24*time.Hour)))
-	f.commitRow(logentry.TokenKey(logentry.KindToken, account, 1, id), &logentry.TokenRow{Scopes: scopes, CreatedSequence: f.lastSequence + 1})
-	return secret
-}
-
-// completeRound answers a round that was sent at sendTime.
-func (f *checkFixture) completeRound(sendTime time.Duration) {
-	probe := f.shard.holder.CreateProbe()
-	require.True(f.t, f.link.StartRound(sendTime))
-	require.True(f.t, f.link.ReceiveResponse(nil, func() bool {
-		f.shard.holder.ReceiveProbeReply(f.link, freshness.ProbeReply[*index.Change]{
-			Holder: probe.Holder, Number: probe.Number, Voters: []uint64{1}, LastTerm: 1, LastSequence: f.lastSequence, After: f.lastSequence,
-		})
-		return true
-	}))
-	f.prober.barrier.ObserveProgress(barrier.Progress{AllShardsTime: sendTime, AnyShardTime: sendTime})
-}
 
 // authorize returns "allowed", "undecided" or the reason of the refusal.
 func (f *checkFixture) authorize(presented caller, arrival time.Duration) string {
@@ -99,13 +34,13 @@ func TestAdminTokenCheckCoversOnlyTheArrivalsBeforeItsRound(t *testing.T) {
 		expected string
 	}{
 		"revocation": {func(f *checkFixture) {
-			f.commitRow(logentry.IDKey(logentry.KindTokenRevocation, f.admin.adminTokenID), &logentry.RevocationRow{Sequence: f.lastSequence + 1})
+			f.commitRow(fixtureAdminAccount, logentry.IDKey(logentry.KindTokenRevocation, f.admin.adminTokenID), &logentry.RevocationRow{Sequence: 1000})
 		}, unauthenticated},
 		"lost scope": {func(f *checkFixture) { f.putAccount(fixtureAdminAccount, "other") }, denied},
 		"expiry":     {func(f *checkFixture) { f.options.Clock.SetOffset(48 * time.Hour) }, unauthenticated},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newCheckFixture(t)
+			f := newCheckFixture(t, 1)
 			f.completeRound(100)
 			require.Equal(t, "allowed", f.authorize(f.admin, 10))
 			test.withdraw(f)
@@ -120,7 +55,7 @@ func TestAdminTokenCheckCoversOnlyTheArrivalsBeforeItsRound(t *testing.T) {
 }
 
 func TestAdminTokenCheckTakesNoProofFromTheBarrier(t *testing.T) {
-	f := newCheckFixture(t)
+	f := newCheckFixture(t, 1)
 	f.completeRound(100)
 	// Another shard's voters have answered this round.
 	f.prober.barrier.ObserveProgress(barrier.Progress{AllShardsTime: 200, AnyShardTime: 200})
@@ -129,7 +64,7 @@ func TestAdminTokenCheckTakesNoProofFromTheBarrier(t *testing.T) {
 }
 
 func TestAdminTokenCheckIsSharedWithNoOtherCredential(t *testing.T) {
-	f := newCheckFixture(t)
+	f := newCheckFixture(t, 1)
 	wide := caller{gateway: f.Gateway, adminToken: f.issueToken("admins/writer", "tessaly:check", "tessaly:write")}
 	wide.parseAdminToken()
 	f.completeRound(100)
@@ -154,7 +89,7 @@ func (inlineResponder) Post(task func()) { task() }
 func (r inlineResponder) Respond(response *tessalyv1.CheckResponse, err error) { r(response, err) }
 
 func TestSingleCheckAllocatesNothing(t *testing.T) {
-	f := newCheckFixture(t)
+	f := newCheckFixture(t, 1)
 	secret := f.issueToken("payments/ledger", "read", "write")
 	arrival := f.readClocks()
 	f.completeRound(arrival.Monotonic + 1)
@@ -177,7 +112,7 @@ func TestSingleCheckAllocatesNothing(t *testing.T) {
 }
 
 func TestResultOfABlockingCheckOutlastsLaterChecks(t *testing.T) {
-	f := newCheckFixture(t)
+	f := newCheckFixture(t, 1)
 	first, second := f.issueToken("payments/first", "read"), f.issueToken("payments/other", "write")
 	arrival := f.readClocks()
 	f.completeRound(arrival.Monotonic + 1)

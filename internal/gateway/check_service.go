@@ -308,7 +308,9 @@ func (s *checkStream) startChecks(batch *checkBatch, buffers *batchBuffers, acce
 	message.CheckIds, message.Results = message.GetCheckIds()[:0], message.GetResults()[:0]
 	buffers.check.begin(s.gateway, access, batch.arrival, request.GetSendTimeUnixNanos())
 	if accessErr == nil {
-		buffers.prefetcher.begin(s.gateway.getShards(), tokens)
+		shards := s.gateway.getShards()
+		buffers.prefetcher.begin(shards, tokens)
+		buffers.prefetcher.answerByShard(shards, &buffers.check, buffers.responses)
 	}
 	for position, tokenString := range tokens {
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]

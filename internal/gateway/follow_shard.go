@@ -240,6 +240,11 @@ func selectLaterBounds(a, b clock.Interval) clock.Interval {
 func (s *shard) tryAnswer(now freshness.Instant, sendTime int64, attempt query) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	return s.tryAnswerLocked(now, sendTime, attempt)
+}
+
+// tryAnswerLocked requires the shard's lock, at least for reading.
+func (s *shard) tryAnswerLocked(now freshness.Instant, sendTime int64, attempt query) bool {
 	return s.holder != nil && s.holder.TryAnswer(now, sendTime, attempt)
 }
 

@@ -2,8 +2,8 @@ package index
 
 import "github.com/tessaly/registry/internal/core/token"
 
-// MaxPrefetchCount is the most IDs of one Prefetch. It exceeds the loads that a processor overlaps.
-const MaxPrefetchCount = 64
+// MaxPrefetchCount is the most IDs of one Prefetch. It is about the loads that a processor overlaps.
+const MaxPrefetchCount = 16
 
 // Prefetch loads the entries that the look-ups of ids will read into the processor's cache. A look-up has three
 // cache misses that depend on each other. Here each step is made for all IDs before the next, so their misses overlap.

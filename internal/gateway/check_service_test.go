@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/freshness"
+	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/dataset"
+	"github.com/tessaly/registry/internal/transport/codec"
+)
+
+// encodingStream keeps the last message that was sent.
+type encodingStream struct {
+	grpc.ServerStream
+	encoded []byte
+}
+
+func (s *encodingStream) SendMsg(message any) (err error) {
+	s.encoded, err = codec.AppendMessage(s.encoded[:0], message)
+	return err
+}
+
+// openStream returns a function that serves a batch after its round, and returns the encoded results that needed no further wait.
+func (f *checkFixture) openStream(arrival freshness.Instant) (serveBatch func(tokens []string) []byte) {
+	output := new(encodingStream)
+	stream := &checkStream{gateway: f.Gateway, stream: output, caller: f.admin}
+	return func(tokens []string) []byte {
+		batch := stream.acquireBatch()
+		batch.arrival, batch.slotCount = arrival, int64(len(tokens))
+		batch.request = tessalyv1.CheckStreamRequest{Tokens: append(batch.request.GetTokens()[:0], tokens...)}
+		if err := stream.authorizeBatch(batch); err != nil {
+			f.t.Error(err)
+		}
+		return output.encoded
+	}
+}
+
+func TestLargeBatchGivesEachTokenItsOwnResultAndOmitsThoseThatMustWait(t *testing.T) {
+	f := newCheckFixture(t, 3)
+	var tokens, accounts []string
+	for number := range 200 {
+		accounts = append(accounts, fmt.Sprint("payments/", number))
+		tokens = append(tokens, f.issueToken(accounts[number], fmt.Sprint("scope", number)))
+	}
+	expected := map[uint64]string{}
+	for position, account := range accounts {
+		switch position % 5 {
+		case 0:
+			id, err := token.Parse(tokens[position])
+			require.NoError(t, err)
+			f.receiveRow(account, logentry.IDKey(logentry.KindTokenRevocation, id), &logentry.RevocationRow{Sequence: 1000}, false)
+		case 1:
+			tokens[position], expected[uint64(position)] = tokens[position][:10], "CHECK_RESULT_INVALID  []"
+		default:
+			expected[uint64(position)] = fmt.Sprintf("CHECK_RESULT_VALID %s [scope%d]", account, position)
+		}
+	}
+	arrival := f.readClocks()
+	f.completeRound(arrival.Monotonic + 1)
+	var message tessalyv1.CheckStreamResponse
+	require.NoError(t, message.UnmarshalVT(f.openStream(arrival)(tokens)))
+	actual := map[uint64]string{}
+	for position, result := range message.GetResults() {
+		actual[message.GetCheckIds()[position]] = fmt.Sprintf("%s %s %s", result.GetResult(), result.GetAccount(), result.GetScopes())
+	}
+	require.Equal(t, expected, actual)
+}
+
+func readCPUTime(b *testing.B) (nanoseconds int64) {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+// BenchmarkCheckBatch measures a gateway's work from a decoded batch to its encoded results, on varied data.
+func BenchmarkCheckBatch(b *testing.B) {
+	const accountCount, tokenCount = 60_000, 1_000_000
+	f, data := newCheckFixture(b, 12), dataset.Generator{}
+	for account := range accountCount {
+		f.putAccount(data.AccountName(account), data.AccountScopes(account, 0)...)
+	}
+	tokens := make([]string, tokenCount)
+	for number := range tokens {
+		account := data.AccountOfToken(number, accountCount)
+		tokens[number] = f.putToken(data.AccountName(account), data.TokenScopes(account, uint64(number))...)
+	}
+	rand.Shuffle(len(tokens), func(first, second int) { tokens[first], tokens[second] = tokens[second], tokens[first] })
+	// A decoded batch has adjacent strings.
+	for number := range tokens {
+		tokens[number] = string([]byte(tokens[number]))
+	}
+	hot := make([]string, tokenCount)
+	for number := range hot {
+		hot[number] = tokens[0]
+	}
+	arrival := f.readClocks()
+	f.completeRound(arrival.Monotonic + 1)
+	for name, checked := range map[string][]string{"uniform": tokens, "one_token": hot} {
+		for _, batchSize := range []int{1, 16, 256} {
+			b.Run(fmt.Sprintf("%s/batch=%d", name, batchSize), func(b *testing.B) {
+				f.uses = f.newUseTracker()
+				startTime := readCPUTime(b)
+				b.RunParallel(func(iterations *testing.PB) {
+					serveBatch := f.openStream(arrival)
+					for start := rand.IntN(tokenCount); iterations.Next(); start += batchSize {
+						start %= tokenCount - batchSize
+						serveBatch(checked[start : start+batchSize])
+					}
+				})
+				b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N*batchSize), "cpu-ns/check")
+			})
+		}
+	}
+}
