@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessaly/registry/internal/admission/cpushare"
+	"github.com/tessaly/registry/internal/base/pacedfs"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
 
@@ -59,6 +60,7 @@ type DB struct {
 	largeWrites      cpushare.Share
 	space            *spaceGuard
 	spans            *spanPolicy
+	flushPacer       *pacedfs.Pacer
 	// isReclaimed means that no document has changed since ReclaimDocuments began.
 	isReclaimed atomic.Bool
 	// unflushedBytes is the result of CountUnflushedBytes.
@@ -73,6 +75,9 @@ func Open(options Options) (*DB, error) { return openPebble(options, buildPebble
 
 func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	db.flushPacer = pacedfs.NewPacer(pebbleOptions.FS, options.MemTableBytes)
+	db.flushPacer.Observe(pebbleOptions.EventListener)
+	pebbleOptions.FS = db.flushPacer
 	db.watchFailures()
 	db.installBlobGuard()
 	db.space = installSpaceGuard(options, pebbleOptions)
@@ -122,6 +127,7 @@ func (db *DB) Close() error { return errors.Join(db.Flush(), db.pebble.Close()) 
 
 // Flush makes every committed batch durable.
 func (db *DB) Flush() error {
+	defer db.flushPacer.Suspend()()
 	flushed, err := db.pebble.AsyncFlush()
 	if err != nil {
 		return fmt.Errorf("flush state database: %w", err)

@@ -30,6 +30,7 @@ func (db *DB) ReclaimDocuments(ctx context.Context) error {
 
 // compactToLastLevel compacts around one key at a time, so that it needs no more temporary space than Pebble's own compactions.
 func (db *DB) compactToLastLevel(ctx context.Context) error {
+	defer db.flushPacer.Suspend()() // A compaction waits for the memtables that overlap it.
 	if err := db.Flush(); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessaly/registry/internal/base/fatal"
 	"github.com/tessaly/registry/internal/base/openfiles"
+	"github.com/tessaly/registry/internal/base/pacedfs"
 	"github.com/tessaly/registry/internal/base/yieldfs"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -102,6 +103,7 @@ type index struct {
 	replayFlushTime atomic.Int64
 	// stopPacing must be called before database is closed.
 	stopPacing func()
+	flushPacer *pacedfs.Pacer
 
 	options Options
 	disk    *spaceWaitingFS
@@ -130,13 +132,15 @@ func openIndex(options Options) (*index, error) {
 	opened.usable, opened.fail = context.WithCancelCause(context.Background())
 	opened.replayFlushTime.Store(int64(options.Clock.Monotonic()))
 	pacer := newCompactionPacer(opened.disk)
+	opened.flushPacer = pacedfs.NewPacer(pacer, memTableSize)
 	pebbleOptions := &pebble.Options{
-		FS: yieldfs.Wrap(pacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize, MaxOpenFiles: openfiles.ReadShares().Database,
+		FS: yieldfs.Wrap(opened.flushPacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize, MaxOpenFiles: openfiles.ReadShares().Database,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger}, EventListener: opened.newFailureListener(),
 		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
+	opened.flushPacer.Observe(pebbleOptions.EventListener)
 	pebbleOptions.TargetFileSizes[0] = 16 << 20
 	// Only the names in the keys compress, so only the last level, which has most of them, is worth the CPU.
 	compression := pebble.DBCompressionNone

@@ -94,6 +94,7 @@ func (s *segmentStore) indexFrame(header *vaultpb.SegmentHeader, frame decodedFr
 		size += len(record.key) + len(record.value) + batchRecordOverhead
 	}
 	s.unfiledRecordBytes.Add(int64(size))
+	x.flushPacer.RecordCommit(size)
 	batch := x.database.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(maxRetainedBatchSize))
 	defer func() { _ = batch.Close() }()
 	for _, record := range records {

@@ -70,6 +70,7 @@ func (x *index) flushIfWritable() error {
 	if x.checkWritable() != nil {
 		return nil //nolint:nilerr // There is nothing to flush to.
 	}
+	defer x.flushPacer.Suspend()()
 	flushed, err := x.database.AsyncFlush()
 	for ticks := time.Tick(spacePollInterval); err == nil && x.checkWritable() == nil; {
 		select {
