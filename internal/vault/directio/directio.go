@@ -5,19 +5,17 @@
 package directio
 
 import (
-	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 )
 
-// maxQueuedBytes bounds the process's writes in progress. That much keeps a disk busy. More only lengthens its queue, in
-// which every fsync on that disk waits. See journal/bulk-work.md.
-const maxQueuedBytes = 1 << 20
+// maxWriteBytes is the size of one request to the disk, which no fsync can overtake.
+const maxWriteBytes = 128 << 10
 
-var queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
+var writes requestQueue
 
 // file is not safe for concurrent use.
 type file struct {
@@ -34,10 +32,19 @@ func Wrap(opened vfs.File) vfs.File {
 	return &file{File: opened, isDirect: true}
 }
 
-func (f *file) Write(data []byte) (int, error) {
-	weight := int64(min(len(data), maxQueuedBytes))
-	_ = queuedBytes.Acquire(context.Background(), weight) // Only the context could fail it.
-	defer queuedBytes.Release(weight)
+func (f *file) Write(data []byte) (writtenCount int, err error) {
+	for part := range slices.Chunk(data, maxWriteBytes) {
+		count, err := f.writePart(part)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+func (f *file) writePart(data []byte) (int, error) {
+	writes.acquire(len(data))
+	defer writes.release(len(data))
 	count, err := f.File.Write(data)
 	if !f.fallBack(err) {
 		return count, err

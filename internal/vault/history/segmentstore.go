@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessaly/registry/internal/vault/directio"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -64,11 +65,8 @@ func (s *segmentStore) getReader(ctx context.Context, segmentID uint64) (*segmen
 // readSegment reads the staged file while descriptor, which may be outdated, describes an open segment.
 func (s *segmentStore) readSegment(ctx context.Context, descriptor *vaultpb.Segment, buffer []byte, offset int64) error {
 	if id := descriptor.GetHeader().GetId(); descriptor.GetSize() == 0 {
-		file, err := s.options.FS.Open(s.formatSegmentPath(id, headSuffix))
-		if err == nil {
-			_, err = file.ReadAt(buffer, offset)
-			return errors.Join(err, file.Close())
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		err := directio.ReadFileAt(ctx, s.options.FS, s.formatSegmentPath(id, headSuffix), buffer, offset)
+		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		s.readerMutex.Lock()

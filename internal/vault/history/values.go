@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/vault/directio"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 func (r *Reader) LoadValues(ctx context.Context, versions []*Version) error {
 	reads := planReads(versions)
 	var next atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(directio.WithBulkReads(ctx))
 	for range min(maxParallelReads, len(reads)) {
 		group.Go(func() error {
 			for index := next.Add(1) - 1; index < int64(len(reads)) && continueScan(ctx); index = next.Add(1) - 1 {

@@ -23,9 +23,6 @@ import (
 // temporaryDirectory holds copies in progress. It is emptied by the first Create that needs it.
 const temporaryDirectory = ".incoming"
 
-// minDirectReadSize is the size from which a read bypasses the page cache. Go aligns such buffers to a page.
-const minDirectReadSize = 64 << 10
-
 // Directory stores each object as one file. A file system has no lock that binds its owner, so Directory
 // records none: only the vault's retention logic and the directory's permissions protect the files.
 type Directory struct {
@@ -100,19 +97,10 @@ func (d *Directory) copyAndLink(source Source, target string) error {
 }
 
 // ReadAt implements Store.
-func (d *Directory) ReadAt(_ context.Context, object Object, buffer []byte, offset int64) error {
-	file, err := d.fs.Open(path.Join(d.root, object.Name))
-	if err == nil {
-		if len(buffer) >= minDirectReadSize {
-			file = directio.Wrap(file)
-		}
-		var count int
-		if count, err = file.ReadAt(buffer, offset); count == len(buffer) {
-			err = nil
-		} else if err == nil || errors.Is(err, io.EOF) {
-			err = ErrTruncated
-		}
-		_ = file.Close()
+func (d *Directory) ReadAt(ctx context.Context, object Object, buffer []byte, offset int64) error {
+	err := directio.ReadFileAt(ctx, d.fs, path.Join(d.root, object.Name), buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = ErrTruncated
 	}
 	if err != nil {
 		return fmt.Errorf("read object: name=%s offset=%d length=%d: %w", object.Name, offset, len(buffer), d.mapReadError(object.Name, err))
