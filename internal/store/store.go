@@ -173,6 +173,7 @@ func (s *Store) openHost() (err error) {
 		return err
 	}
 	s.loadHistoryRefusals()
+	options.ObserveSync = s.pacing.controller.RecordSync
 	if s.savedLog, err = openSavedLog(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ type Controller struct {
 
 	writeCount, writeNanoseconds atomic.Int64
 	writes, scheduler            signal
+	disk                         diskSignal
 	// sampledWriteCount is writeCount at the last sample, and lastWriteTime is when it last differed.
 	sampledWriteCount int64
 	lastWriteTime     time.Duration
@@ -61,7 +62,7 @@ func (s Slowdown) exceeds(limit Slowdown) bool {
 // toleratedSlowdown. It must be called before Run.
 func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown) *Pacer {
 	rate := float64(minBytesPerSecond)
-	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock, maxDelay: math.MaxInt64}
+	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock, disk: &c.disk, maxDelay: math.MaxInt64}
 	c.pacers = append(c.pacers, pacer)
 	return pacer
 }
@@ -111,6 +112,7 @@ func (c *Controller) adjustRates(scheduler totals, wereChecksDelayed, isOverload
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
 	slowdown := Slowdown{Writes: c.writes.addSample(writes, isIdle), Scheduler: c.scheduler.addSample(scheduler, isIdle)}
 	windowDuration := c.computeWindowDuration(writes.count)
+	c.disk.addSample(isIdle, &c.writes)
 	for _, pacer := range c.pacers {
 		pacer.adjustRate(slowdown, windowDuration, wereChecksDelayed, isOverloaded)
 	}

@@ -26,6 +26,7 @@ type Pacer struct {
 	minRate           float64
 	toleratedSlowdown Slowdown
 	readClock         func() time.Duration
+	disk              *diskSignal
 	// maxDelay bounds the result of reserveDelay, which is zero while isEnabled, unless nil, returns false.
 	maxDelay  time.Duration
 	isEnabled func() bool

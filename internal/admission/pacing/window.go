@@ -64,7 +64,7 @@ func (p *Pacer) enterWindow(added *waiter) bool {
 
 // hasWindowSpace requires p.mutex.
 func (p *Pacer) hasWindowSpace() bool {
-	return p.windowDuration == 0 || p.isDisabled() || float64(p.unfinishedBytes) < p.rate*p.windowDuration.Seconds()
+	return p.windowDuration == 0 || p.isDisabled() || float64(p.unfinishedBytes) < p.rate*p.windowDuration.Seconds()*p.disk.computeWindowShare()
 }
 
 // startWaiter requires p.mutex.

@@ -100,7 +100,7 @@ func Open(options Options) (*Host, error) {
 	var err error
 	h.log, err = raftlog.Open(raftlog.Options{
 		FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize,
-		AfterSync: h.mark.advance, AfterCallbacks: h.Flush, Metrics: options.Metrics,
+		AfterSync: h.mark.advance, ObserveSync: options.ObserveSync, AfterCallbacks: h.Flush, Metrics: options.Metrics,
 	})
 	if err != nil {
 		return nil, err

@@ -86,6 +86,8 @@ type Options struct {
 	// HasApplyBacklog is polled like CanLead, and reports that committed entries arrive faster than the state
 	// machines store them. See Host.IsOverloaded.
 	HasApplyBacklog func() bool
+	// ObserveSync is raftlog.Options.ObserveSync.
+	ObserveSync func(time.Duration)
 	// IsLowOnSpace must not block. While it returns true, no more log is kept for a copy of the state than for a follower.
 	IsLowOnSpace func() bool
 	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.

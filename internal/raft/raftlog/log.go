@@ -52,6 +52,8 @@ type Options struct {
 	// AfterSync runs after each fsync with the new Sequence, before any of its writes is visible or
 	// reported. An error fails the log.
 	AfterSync func(sequence uint64) error
+	// ObserveSync, unless nil, gets the duration of each frame on the writer goroutine. It must not block.
+	ObserveSync func(time.Duration)
 	// AfterCallbacks runs on the writer goroutine after the callbacks of each batch of writes.
 	AfterCallbacks func()
 	Metrics        prometheus.Registerer

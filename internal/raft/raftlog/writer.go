@@ -79,7 +79,10 @@ func (w *writer) commitBatch(batch []*request) error {
 	if err := w.syncFrame(); err != nil {
 		return fmt.Errorf("write segment=%d: %w", w.active.number, err)
 	}
-	l.metrics.syncDuration.Observe(l.latency.finishSample().Seconds())
+	duration := l.latency.finishSample()
+	if l.metrics.syncDuration.Observe(duration.Seconds()); l.options.ObserveSync != nil {
+		l.options.ObserveSync(duration)
+	}
 
 	records := w.encoder.records[checkpointCount:]
 	l.recordRanges(w.active, records)
