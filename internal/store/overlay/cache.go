@@ -44,7 +44,7 @@ func (c *rowCache) findSlot(key []byte) *uint64 {
 	return &c.slots[xxhash.Sum64(key)%uint64(len(c.slots))]
 }
 
-// getRow returns a copy of the value.
+// getRow returns a copy of the value. It renews a record in the older half of the ring, so that a popular row stays.
 func (c *rowCache) getRow(key []byte) (value []byte, isFound, isCached bool) {
 	position, size := *c.findSlot(key), uint64(len(c.ring))
 	if position+size < c.end {
@@ -55,7 +55,11 @@ func (c *rowCache) getRow(key []byte) (value []byte, isFound, isCached bool) {
 	if !bytes.Equal(record[recordHeaderBytes:][:keySize], key) {
 		return nil, false, false
 	}
-	return bytes.Clone(record[recordHeaderBytes+keySize:][:valueSize]), record[4] != 0, true
+	value, isFound = bytes.Clone(record[recordHeaderBytes+keySize:][:valueSize]), record[4] != 0
+	if position+size/2 < c.end {
+		c.setRow(key, value, isFound)
+	}
+	return value, isFound, true
 }
 
 // setRow replaces the row of the key's slot, or empties the slot if the new row does not fit.

@@ -2,18 +2,20 @@ package overlay
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 const (
-	// minFilterBytes is the size of a sparse range's filter, and the least size of a request filter.
+	// minFilterBytes is the size of a sparse range's filter, and the least size of the others.
 	minFilterBytes = 32 << 10
-	// One in readsPerScan of the reads that a filter cannot answer yet scans up to twice maxScannedRowCount rows for it.
-	readsPerScan       = 128
+	// One in absencesPerScan of the absent rows that a filter does not cover yet causes two scans of up to maxScannedRowCount rows.
+	absencesPerScan    = 128
 	maxScannedRowCount = 512
 )
 
@@ -24,14 +26,20 @@ type absenceFilter struct {
 	words []uint64
 	// Rows in [gapStart, gapEnd) may be missing from words.
 	gapStart, gapEnd []byte
+	// coversOnlyEnd is set if the range has too many rows to scan from its start.
+	coversOnlyEnd bool
 	// bucket is the time bucket of a request filter.
-	bucket                     uint32
-	scannedCount, gapReadCount int
+	bucket uint32
+	// rowCount includes scannedCount.
+	rowCount, scannedCount, maxScannedCount, absenceCount int
 }
 
 // absenceFilters covers the rows that writes read, and that are almost always absent.
 type absenceFilters struct {
-	requestFilterBytes int
+	// largeFilterBytes is the size of each filter of requests or markers.
+	largeFilterBytes int
+	// markers covers the IDs of new tokens, and starts again once it has a row per byte.
+	markers absenceFilter
 	// requests has a filter for the newest even time bucket and one for the newest odd one, since a write may read two.
 	requests [2]absenceFilter
 	// sparse has a filter for each of sparseRanges.
@@ -45,6 +53,9 @@ var sparseRanges = [...]string{
 	string(logentry.KindFormerAdmin),
 }
 
+// expiringMarkersEnd follows the marker of every token that expires.
+var expiringMarkersEnd = binary.BigEndian.AppendUint32(logentry.SingletonKey(logentry.KindTokenMarker), uint32(token.NoExpiry))
+
 // selectFilter returns nil if no filter is meant for key.
 func (f *absenceFilters) selectFilter(key []byte) *absenceFilter {
 	if f == nil {
@@ -53,12 +64,19 @@ func (f *absenceFilters) selectFilter(key []byte) *absenceFilter {
 	if bucket, isRequest := logentry.ParseRequestBucket(key); isRequest {
 		filter := &f.requests[bucket%uint32(len(f.requests))]
 		if filter.words == nil || filter.bucket < bucket {
-			filter.reset(logentry.BucketKey(logentry.KindRequest, bucket, nil), f.requestFilterBytes)
+			filter.reset(logentry.BucketKey(logentry.KindRequest, bucket, nil), f.largeFilterBytes)
 			filter.bucket = bucket
 		} else if filter.bucket > bucket {
 			return nil
 		}
 		return filter
+	}
+	if len(key) > 0 && logentry.KindOf(key) == logentry.KindTokenMarker && bytes.Compare(key, expiringMarkersEnd) < 0 {
+		if filter := &f.markers; filter.rowCount >= 8*len(filter.words) {
+			filter.reset(logentry.SingletonKey(logentry.KindTokenMarker), f.largeFilterBytes)
+			filter.gapEnd, filter.coversOnlyEnd, filter.maxScannedCount = expiringMarkersEnd, true, len(filter.words)
+		}
+		return &f.markers
 	}
 	for index, prefix := range sparseRanges {
 		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
@@ -72,7 +90,8 @@ func (f *absenceFilters) selectFilter(key []byte) *absenceFilter {
 }
 
 func (f *absenceFilter) reset(prefix []byte, byteCount int) {
-	*f = absenceFilter{words: make([]uint64, max(byteCount, minFilterBytes)/8), gapStart: prefix, gapEnd: logentry.PrefixEnd(prefix)}
+	byteCount = max(byteCount, minFilterBytes)
+	*f = absenceFilter{words: make([]uint64, byteCount/8), gapStart: prefix, gapEnd: logentry.PrefixEnd(prefix), maxScannedCount: byteCount}
 }
 
 func (f *absenceFilter) isInGap(key []byte) bool {
@@ -88,36 +107,37 @@ func (f *absenceFilter) findBits(key []byte) (word *uint64, mask uint64) {
 func (f *absenceFilter) addRow(key []byte) {
 	word, mask := f.findBits(key)
 	*word |= mask
+	f.rowCount++
 }
 
 // excludes reports whether key is certainly not that of an applied row.
-func (f *absenceFilter) excludes(base registry.Reader, key []byte) (bool, error) {
+func (f *absenceFilter) excludes(key []byte) bool {
 	if f.isInGap(key) {
-		// Beyond one row per byte, further rows would spoil the filter for the keys that it covers.
-		if f.gapReadCount++; f.gapReadCount%readsPerScan == 1 && f.scannedCount < 8*len(f.words) {
-			if err := f.shrinkGap(base, key); err != nil {
-				return false, err
-			}
-		}
-		if f.isInGap(key) {
-			return false, nil
-		}
+		return false
 	}
 	word, mask := f.findBits(key)
-	return *word&mask != mask, nil
+	return *word&mask != mask
 }
 
-// shrinkGap scans from the start of the gap, and from key. Generated request IDs start with the time, so the second scan
-// covers all later ones at once.
-func (f *absenceFilter) shrinkGap(base registry.Reader, key []byte) error {
-	end, err := f.scanRows(base, f.gapStart)
-	if err != nil {
+// observeAbsence follows a read of base that has not found key. Generated request IDs start with the time, and token IDs with
+// the expiry, so a scan from key usually covers all later ones at once.
+func (f *absenceFilter) observeAbsence(base registry.Reader, key []byte) error {
+	// Further rows would spoil the filter for the keys that it covers.
+	if !f.isInGap(key) || f.scannedCount >= f.maxScannedCount {
+		return nil
+	}
+	if f.absenceCount++; f.absenceCount%absencesPerScan != 1 {
+		return nil
+	}
+	end, err := f.scanRows(base, key)
+	if err == nil && bytes.Equal(end, f.gapEnd) {
+		f.gapEnd = bytes.Clone(key)
+	}
+	if err != nil || f.coversOnlyEnd {
 		return err
 	}
-	if f.gapStart = end; f.isInGap(key) {
-		if end, err = f.scanRows(base, key); err == nil && bytes.Equal(end, f.gapEnd) {
-			f.gapEnd = bytes.Clone(key)
-		}
+	if end, err = f.scanRows(base, f.gapStart); err == nil {
+		f.gapStart = end
 	}
 	return err
 }

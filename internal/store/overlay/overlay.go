@@ -15,15 +15,15 @@ const (
 	minShrunkRowCount = 8192
 )
 
-// requestFilterDivisor gives a bucket of request rows 14 bits per row at the standard load, at which 1% of the absent ones are read.
-const requestFilterDivisor = 4
+// largeFilterDivisor gives a bucket of request rows 14 bits per row at the standard load, at which 1% of the absent ones are read.
+const largeFilterDivisor = 4
 
 // maxCachedMutationCount is the size of the largest entry whose token rows are cached.
 const maxCachedMutationCount = 8
 
 // Overlay holds consecutive in-flight entries. The zero value is empty. It is not safe for concurrent use.
 type Overlay struct {
-	// CacheBytes is the size of the applied rows that readers cache. The filters take half as much. It must not change after NewReader.
+	// CacheBytes is the size of the applied rows that readers cache. The filters take three quarters as much. It must not change after NewReader.
 	CacheBytes int
 
 	entries   []sizedEntry
@@ -115,7 +115,7 @@ func (o *Overlay) DiscardAfter(sequence uint64) {
 // range deletions reflect base only. Only the overlay's entries may change the rows from one base to the next.
 func (o *Overlay) NewReader(base registry.Reader) registry.Reader {
 	if o.cache == nil {
-		o.cache, o.filters = newRowCache(o.CacheBytes), &absenceFilters{requestFilterBytes: o.CacheBytes / requestFilterDivisor}
+		o.cache, o.filters = newRowCache(o.CacheBytes), &absenceFilters{largeFilterBytes: o.CacheBytes / largeFilterDivisor}
 	}
 	return reader{base, o}
 }
@@ -129,11 +129,17 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 	if row, isInFlight := r.overlay.rows[string(key)]; isInFlight {
 		return row.GetValue(), row.GetType() == logentry.MutationType_MUTATION_TYPE_PUT, nil
 	}
-	if filter := r.overlay.filters.selectFilter(key); filter != nil {
-		if isAbsent, err := filter.excludes(r.Reader, key); isAbsent || err != nil {
-			return nil, false, err
-		}
+	filter := r.overlay.filters.selectFilter(key)
+	if filter != nil && filter.excludes(key) {
+		return nil, false, nil
 	}
+	if value, found, err = r.getAppliedRow(key); filter != nil && !found && err == nil {
+		err = filter.observeAbsence(r.Reader, key)
+	}
+	return value, found, err
+}
+
+func (r reader) getAppliedRow(key []byte) (value []byte, found bool, err error) {
 	if !isCacheable(key) {
 		return r.Reader.Get(key)
 	}

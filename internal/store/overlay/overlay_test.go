@@ -38,6 +38,7 @@ func TestReaderEqualsReplayOfAllEntries(t *testing.T) {
 		logentry.NameKey(logentry.KindAccountRevocation, "a"), logentry.NameKey(logentry.KindToken, "a"),
 		logentry.NameKey(logentry.KindAccountTokensRevocation, "a"), buildTombstoneKey(1), buildTombstoneKey(2),
 		buildRequestKey(0, 1), buildRequestKey(0, 2), buildRequestKey(1, 1), buildRequestKey(2, 1),
+		buildMarkerKey(1, 1), buildMarkerKey(1, 2), buildMarkerKey(2, 1), buildMarkerKey(token.NoExpiry, 1),
 	})
 	values := rapid.SampledFrom([][]byte{nil, []byte("x"), []byte("yz"), make([]byte, 300)})
 	mutations := rapid.Custom(func(t *rapid.T) *logentry.Mutation {
@@ -188,6 +189,55 @@ func TestOnlyTokensOfSmallEntriesAreCachedWhenWritten(t *testing.T) {
 		require.Equal(t, key, value)
 		require.Equal(t, expectedGetCount, base.getCount)
 	}
+}
+
+func buildMarkerKey(expiry token.Expiry, number uint64) []byte {
+	var id token.ID
+	binary.BigEndian.PutUint64(binary.BigEndian.AppendUint32(id[:0], uint32(expiry))[4:12], number*0x9e3779b97f4a7c15)
+	return logentry.IDKey(logentry.KindTokenMarker, id)
+}
+
+// The tokens outnumber the filter's bytes, so it starts again. Those without an expiry follow every new one.
+func TestMarkersOfNewTokensAreRarelyRead(t *testing.T) {
+	const inheritedCount, tokenCount, tokensPerSecond = 1000, 40_000, 200
+	base := &countingReader{Rows: registrytest.Rows{}}
+	for number := range uint64(inheritedCount) {
+		base.Rows[string(buildMarkerKey(0, number))], base.Rows[string(buildMarkerKey(token.NoExpiry, number))] = nil, nil
+	}
+	var inFlight overlay.Overlay
+	reader := inFlight.NewReader(base)
+	requireFound := func(number uint64, expected bool) []byte {
+		key := buildMarkerKey(token.Expiry(1+number/tokensPerSecond), number)
+		_, found, err := reader.Get(key)
+		require.NoError(t, err)
+		require.Equal(t, expected, found, "number=%d", number)
+		return key
+	}
+	for number := range uint64(tokenCount) {
+		key := requireFound(number, false)
+		inFlight.Add(&logentry.Entry{Sequence: number + 1, Mutations: []*logentry.Mutation{{Key: key}}}, 1)
+		base.Rows[string(key)] = nil
+		inFlight.RemoveApplied(number + 1)
+	}
+	require.Less(t, base.getCount, tokenCount/20)
+	for number := range uint64(tokenCount) {
+		requireFound(number, true)
+	}
+}
+
+func TestPopularRowOutlastsTheRing(t *testing.T) {
+	popular := logentry.NameKey(logentry.KindAccount, "popular")
+	base, inFlight := &countingReader{Rows: registrytest.Rows{string(popular): []byte("value")}}, overlay.Overlay{CacheBytes: 1 << 20}
+	reader := inFlight.NewReader(base)
+	for index := range uint64(2000) {
+		value, _, err := reader.Get(popular)
+		require.NoError(t, err)
+		require.Equal(t, "value", string(value))
+		other := &logentry.Mutation{Key: logentry.NameKey(logentry.KindAccount, "other"), Value: make([]byte, 4000)}
+		inFlight.Add(&logentry.Entry{Sequence: index + 1, Mutations: []*logentry.Mutation{other}}, 1)
+		inFlight.RemoveApplied(index + 1)
+	}
+	require.Equal(t, 1, base.getCount)
 }
 
 func buildTombstoneKey(number uint16) []byte {
