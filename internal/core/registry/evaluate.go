@@ -74,8 +74,9 @@ type evaluator struct {
 	requestID           string
 	tokenGenerationTime int64
 	ruleStep            *nodepb.RuleStep
-	// recovery is nil until loadRecovery has read it.
-	recovery *logentry.RecoveryRow
+	// recovery is nil unless loadRecovery has found one.
+	recovery         *logentry.RecoveryRow
+	isRecoveryLoaded bool
 	// mayBeLostRequest is the result of mayHaveLostRequest.
 	mayBeLostRequest bool
 	// accounts caches the accounts that the request has read, with its changes.

@@ -78,8 +78,11 @@ func (e *evaluator) checkNotLostRequest(operation *tessalyv1.Operation) error {
 }
 
 func (e *evaluator) loadRecovery() *logentry.RecoveryRow {
-	if e.recovery == nil {
-		e.recovery = e.getRecovery()
+	if !e.isRecoveryLoaded {
+		if _, found := e.getValue(logentry.SingletonKey(logentry.KindRecovery)); found {
+			e.recovery = e.getRecovery()
+		}
+		e.isRecoveryLoaded = true
 	}
 	return e.recovery
 }

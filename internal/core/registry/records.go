@@ -26,11 +26,16 @@ func (r *tokenRecord) buildKey(kind logentry.Kind) []byte {
 // getAccountRow returns the row of the account that has the name, or nil.
 func (t *transaction) getAccountRow(name string) *logentry.AccountRow {
 	row := new(logentry.AccountRow)
-	if !t.getRow(logentry.NameKey(logentry.KindAccount, name), row) {
+	if !t.getRow(logentry.NameKey(logentry.KindAccount, name), aliasingAccountRow{row}) {
 		return nil
 	}
 	return row
 }
+
+// aliasingAccountRow decodes to scopes that share the memory of the row's value, which never changes.
+type aliasingAccountRow struct{ *logentry.AccountRow }
+
+func (r aliasingAccountRow) UnmarshalVT(value []byte) error { return r.UnmarshalVTUnsafe(value) }
 
 // getMarker returns the marker of an ID, or nil if the ID was neither issued nor revoked.
 func (t *transaction) getMarker(id token.ID) *logentry.TokenMarkerRow {

@@ -48,17 +48,15 @@ func (e *evaluator) evaluateWithdrawal(operation *tessalyv1.Operation) (committe
 	return committed, withdrawn, err
 }
 
-// mayTokenWrite judges a deleted token by its account.
+// mayTokenWrite judges a deleted token by its account. It reads that first, which is more often cached than the token.
 func (e *evaluator) mayTokenWrite(idText string) bool {
 	id, _ := token.ParseID(idText) // The operation reports the error.
 	marker := e.getMarker(id)
-	if marker.GetAccount() == "" {
+	if marker.GetAccount() == "" || e.describeWithdrawal(marker.GetAccount(), nil).account == "" {
 		return false
 	}
-	if row := new(logentry.TokenRow); e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) {
-		return slices.ContainsFunc(row.GetScopes(), allowsWrites)
-	}
-	return e.describeWithdrawal(marker.GetAccount(), nil).account != ""
+	row := new(logentry.TokenRow)
+	return !e.getRow(logentry.TokenKey(logentry.KindToken, marker.GetAccount(), marker.GetAccountUid(), id), row) || slices.ContainsFunc(row.GetScopes(), allowsWrites)
 }
 
 // describeWithdrawal returns the zero value unless a write in progress may have been authorized by a scope of the name that is not
