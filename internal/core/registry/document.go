@@ -11,6 +11,9 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/bufferpool"
 )
 
 // The first byte of a stored document is its format. An empty document has no stored form and no row. Only this
@@ -35,8 +38,7 @@ const (
 // Both encoders skip ahead when they find no matches, so incompressible input costs little. Neither
 // adds a checksum, because the hash chain and the storage engine already cover their bytes.
 var (
-	documentBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	inflaters       = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 	// A shared encoder rotates through one hash table per core, each cold in the cache. A pool hands a
 	// core the table that it used last.
 	zstdEncoders = sync.Pool{New: func() any {
@@ -56,33 +58,31 @@ var (
 	})
 )
 
-// CompressDocument returns the stored form of a document, which is at most one byte longer.
+// CompressDocument returns the stored form of a document, which is at most one byte longer and shares no memory with it.
 func CompressDocument(document []byte) []byte {
 	if len(document) == 0 {
 		return document
 	}
 	if len(document) >= minCompressedDocumentSize {
-		buffer, _ := documentBuffers.Get().(*bytes.Buffer)
-		defer documentBuffers.Put(buffer)
-		buffer.Reset()
 		// An encoder that outgrew the buffer would reallocate it several times.
-		buffer.Grow(len(document) + maxEncodingOverheadBytes)
-		if encodeDocument(buffer, document); buffer.Len() < len(document) {
-			return bytes.Clone(buffer.Bytes())
+		buffer := bufferpool.Get(len(document) + maxEncodingOverheadBytes)
+		defer bufferpool.Put(buffer)
+		if stored := appendDocument((*buffer)[:0], document); len(stored) < len(document) {
+			return bytes.Clone(stored)
 		}
 	}
 	return append([]byte{documentFormatRaw}, document...)
 }
 
-func encodeDocument(buffer *bytes.Buffer, document []byte) {
+func appendDocument(stored, document []byte) []byte {
 	if len(document) <= maxDeflatedDocumentSize {
-		buffer.Write(binary.BigEndian.AppendUint16(append(buffer.AvailableBuffer(), documentFormatDeflate), uint16(len(document))))
+		buffer := bytes.NewBuffer(binary.BigEndian.AppendUint16(append(stored, documentFormatDeflate), uint16(len(document))))
 		_ = flate.StatelessDeflate(buffer, document, true, nil) // Its only errors are those of the writer.
-		return
+		return buffer.Bytes()
 	}
 	encoder, _ := zstdEncoders.Get().(*zstd.Encoder)
 	defer zstdEncoders.Put(encoder)
-	buffer.Write(encoder.EncodeAll(document, append(buffer.AvailableBuffer(), documentFormatZstd)))
+	return encoder.EncodeAll(document, append(stored, documentFormatZstd))
 }
 
 // documentDecoders is indexed by format, and is the only list of the formats. A decoder receives the whole stored form.
@@ -147,5 +147,18 @@ func prepareDocument(document *[]byte) error {
 		return newArgumentError("document: size=%d bytes, expected at most %d", len(*document), MaxDocumentSize)
 	}
 	*document = CompressDocument(*document)
+	return nil
+}
+
+// GetDocument returns the document of an operation, or nil.
+func GetDocument(operation *tessalyv1.Operation) []byte {
+	for _, document := range [...][]byte{
+		operation.GetIssueToken().GetDocument(), operation.GetUpdateToken().GetDocument(),
+		operation.GetCreateAccount().GetDocument(), operation.GetUpdateAccount().GetDocument(),
+	} {
+		if document != nil {
+			return document
+		}
+	}
 	return nil
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/bufferpool"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/core/validity"
 )
@@ -27,21 +27,18 @@ type Prepared struct {
 	TokenID string
 }
 
-var fingerprintBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // ComputeFingerprint returns the hash for nodepb.WriteRequest.fingerprint. It must be called before
 // PrepareOperation, which generates different token IDs on each attempt.
 func ComputeFingerprint(operations []*tessalyv1.Operation) uint64 {
 	digest := xxhash.New()
-	buffer, _ := fingerprintBuffers.Get().(*[]byte)
-	defer fingerprintBuffers.Put(buffer)
 	for _, operation := range operations {
 		size := operation.SizeVT()
-		*buffer = slices.Grow((*buffer)[:0], size)[:size]
+		buffer := bufferpool.Get(size)
 		if _, err := operation.MarshalToSizedBufferVT(*buffer); err != nil {
 			panic(fmt.Sprintf("encode operation: size=%d: %v", size, err))
 		}
 		_, _ = digest.Write(*buffer) // A hash never returns an error.
+		bufferpool.Put(buffer)
 	}
 	return digest.Sum64()
 }

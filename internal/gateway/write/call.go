@@ -17,6 +17,8 @@ type writeCall struct {
 	ctx        context.Context
 	requestID  string
 	operations []*tessalyv1.Operation
+	// ownedDocument is nil unless only operations refers to it. prepareParts then reuses its memory.
+	ownedDocument []byte
 	// mayWait is false while the call runs on a goroutine that serves others.
 	mayWait bool
 	// done receives what Request.WriteBatch returns, soon after the end of ctx at the latest. It must not block.

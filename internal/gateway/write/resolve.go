@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/bufferpool"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/gateway/admit"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -51,6 +52,10 @@ func (c *writeCall) prepareParts() (err error) {
 		return admit.ErrMustWait
 	}
 	if c.prepared, err = c.prepareOperations(c.operations, c.writer.readWriteTime()); err == nil {
+		if document := c.ownedDocument; len(document) > 0 {
+			c.ownedDocument = nil
+			bufferpool.Put(&document)
+		}
 		c.parts, err = c.split(c.operations, c.prepared)
 	}
 	return err

@@ -202,6 +202,7 @@ func (w *streamedWrite) startAuthenticated(err error, mayWait bool) {
 	started := &writeCall{
 		writeSender: writeSender{Request: w.request},
 		ctx:         w.ctx, requestID: registry.GetRequestID(operation), operations: []*tessalyv1.Operation{operation}, mayWait: mayWait, done: done,
+		ownedDocument: registry.GetDocument(operation),
 	}
 	started.run()
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/bufferpool"
 )
 
 // Codec implements encoding.CodecV2 with the standard protobuf wire format. Messages without
@@ -18,17 +19,14 @@ import (
 // A decoded message never refers to gRPC's pooled buffers. Strings are not validated as UTF-8.
 type Codec struct{}
 
-// pool has a tier for each power of two. gRPC's default pool has none between 32 KiB and 1 MiB, and
-// zeroes a buffer's whole capacity on each use.
-var pool = newBufferPool()
+// pool replaces gRPC's default one, which has no size between 32 KiB and 1 MiB, and zeroes a buffer's whole capacity on each use.
+var pool mem.BufferPool = sharedPool{}
 
-func newBufferPool() mem.BufferPool {
-	tiered, err := mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
-	if err != nil {
-		panic(fmt.Sprintf("create buffer pool: %v", err))
-	}
-	return tiered
-}
+type sharedPool struct{}
+
+func (sharedPool) Get(length int) *[]byte { return bufferpool.Get(length) }
+
+func (sharedPool) Put(buffer *[]byte) { bufferpool.Put(buffer) }
 
 type vtMessage interface {
 	Reset()
@@ -105,6 +103,9 @@ func DecodeMessage(data []byte, value any) error {
 	case *tessalyv1.CheckStreamRequest:
 		*message = tessalyv1.CheckStreamRequest{Tokens: message.Tokens[:0], Scopes: message.Scopes[:0], Audiences: message.Audiences[:0]}
 		return message.UnmarshalVTUnsafe(bytes.Clone(data))
+	case *tessalyv1.WriteStreamRequest:
+		message.Reset()
+		return decodeWriteStreamRequest(data, message)
 	case vtMessage:
 		message.Reset()
 		return message.UnmarshalVT(data)
