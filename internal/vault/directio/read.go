@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,32 +14,78 @@ const minDirectReadSize = 64 << 10
 
 var bulkReads requestQueue
 
-type bulkReadsKey struct{}
+type bulkReaderKey struct{}
 
-// WithBulkReads marks the reads of a caller that makes many in parallel, and has already joined neighboring ranges. They get no
-// read-ahead, with which a restore's first reads fetched whole segments at the disk's full rate. See journal/bulk-disk-bursts.md.
-func WithBulkReads(ctx context.Context) context.Context {
-	return context.WithValue(ctx, bulkReadsKey{}, true)
+// bulkReader keeps the file of its last read open, because opening it costs half as much as a small read.
+type bulkReader struct {
+	mutex    sync.Mutex
+	path     string
+	file     vfs.File
+	isClosed bool
+}
+
+// StartBulkReads marks the reads of one of many parallel workers, which have already joined neighboring ranges. They get no
+// read-ahead, with which a restore's first reads fetched whole segments at the disk's full rate. The worker calls finish after
+// its last read. See journal/bulk-disk-bursts.md.
+func StartBulkReads(ctx context.Context) (_ context.Context, finish func()) {
+	reader := new(bulkReader)
+	return context.WithValue(ctx, bulkReaderKey{}, reader), func() {
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		reader.isClosed = true
+		reader.closeFile()
+	}
 }
 
 // ReadFileAt fills buffer from offset on. It returns io.EOF if the file ends earlier.
 func ReadFileAt(ctx context.Context, fileSystem vfs.FS, path string, buffer []byte, offset int64) error {
-	var options []vfs.OpenOption
-	if ctx.Value(bulkReadsKey{}) != nil {
+	reader, isBulk := ctx.Value(bulkReaderKey{}).(*bulkReader)
+	if isBulk {
 		bulkReads.acquire(len(buffer))
 		defer bulkReads.release(len(buffer))
-		options = append(options, vfs.RandomReadsOption)
+		if len(buffer) < minDirectReadSize {
+			return reader.readAt(fileSystem, path, buffer, offset)
+		}
 	}
-	opened, err := fileSystem.Open(path, options...)
+	opened, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = opened.Close() }()
-	reader := opened
 	if len(buffer) >= minDirectReadSize {
-		reader = Wrap(opened)
+		return readFull(Wrap(opened), buffer, offset)
 	}
-	if count, err := reader.ReadAt(buffer, offset); count < len(buffer) {
+	return readFull(opened, buffer, offset)
+}
+
+func (r *bulkReader) readAt(fileSystem vfs.FS, path string, buffer []byte, offset int64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.file == nil || r.path != path {
+		r.closeFile()
+		opened, err := fileSystem.Open(path, vfs.RandomReadsOption)
+		if err != nil {
+			return err
+		}
+		r.file, r.path = opened, path
+	}
+	err := readFull(r.file, buffer, offset)
+	if err != nil || r.isClosed {
+		r.closeFile()
+	}
+	return err
+}
+
+// closeFile requires r.mutex.
+func (r *bulkReader) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close() // The file was only read.
+		r.file = nil
+	}
+}
+
+func readFull(opened vfs.File, buffer []byte, offset int64) error {
+	if count, err := opened.ReadAt(buffer, offset); count < len(buffer) {
 		return cmp.Or(err, io.EOF)
 	}
 	return nil

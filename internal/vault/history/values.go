@@ -28,9 +28,11 @@ const (
 func (r *Reader) LoadValues(ctx context.Context, versions []*Version) error {
 	reads := planReads(versions)
 	var next atomic.Int64
-	group, ctx := errgroup.WithContext(directio.WithBulkReads(ctx))
+	group, ctx := errgroup.WithContext(ctx)
 	for range min(maxParallelReads, len(reads)) {
 		group.Go(func() error {
+			ctx, finish := directio.StartBulkReads(ctx)
+			defer finish()
 			for index := next.Add(1) - 1; index < int64(len(reads)) && continueScan(ctx); index = next.Add(1) - 1 {
 				if err := r.loadDocuments(ctx, reads[index]); err != nil {
 					return fmt.Errorf("read document: shard=%d sequence=%d: %w", r.number, reads[index].versions[0].Sequence, r.segments.reportReadError(ctx, reads[index].start.segmentID, err))
