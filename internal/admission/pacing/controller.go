@@ -8,7 +8,6 @@ package pacing
 
 import (
 	"context"
-	"math"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
@@ -62,7 +61,7 @@ func (s Slowdown) exceeds(limit Slowdown) bool {
 // toleratedSlowdown. It must be called before Run.
 func (c *Controller) AddPacer(minBytesPerSecond int64, toleratedSlowdown Slowdown) *Pacer {
 	rate := float64(minBytesPerSecond)
-	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock, disk: &c.disk, maxDelay: math.MaxInt64}
+	pacer := &Pacer{minRate: rate, rate: rate, toleratedSlowdown: toleratedSlowdown, readClock: c.readClock, disk: &c.disk, maxDelay: unlimitedDelay}
 	c.pacers = append(c.pacers, pacer)
 	return pacer
 }

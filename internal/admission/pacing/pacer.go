@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 )
@@ -19,6 +20,8 @@ const (
 	maxBurst = 5 * time.Millisecond
 	// idleTimeout is the time without work after which the rate returns to its minimum.
 	idleTimeout = 2 * time.Second
+	// unlimitedDelay is the maxDelay of work without a timeout.
+	unlimitedDelay time.Duration = math.MaxInt64
 )
 
 // Pacer spaces one class of background work. It is safe for concurrent use.

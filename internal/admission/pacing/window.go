@@ -11,13 +11,15 @@ const (
 	// The window's duration is windowFactor times the baseline of the writes, plus windowSlack.
 	windowFactor = 3
 	windowSlack  = 2 * time.Millisecond
-	// maxWindowWait keeps a request far from its caller's timeout.
+	// maxWindowWait keeps a request far from its caller's timeout. A request may also spend there what the rate has left of
+	// its maxDelay, because a caller with several requests in flight would otherwise outrun a slow disk.
 	maxWindowWait = 100 * time.Millisecond
 )
 
 // waiter is work that is due, and waits for the window.
 type waiter struct {
 	byteCount int
+	maxWait   time.Duration
 	start     func()
 	timer     *time.Timer
 }
@@ -25,8 +27,12 @@ type waiter struct {
 // Schedule calls start on another goroutine, once the rate and the window allow work of byteCount. start must not block.
 // The caller passes the same byteCount to Finish when the work has ended.
 func (p *Pacer) Schedule(byteCount int, start func()) {
-	time.AfterFunc(p.reserveDelay(byteCount), func() {
-		if p.enterWindow(&waiter{byteCount: byteCount, start: start}) {
+	delay, maxWait := max(p.reserveDelay(byteCount), 0), maxWindowWait
+	if p.maxDelay != unlimitedDelay {
+		maxWait += p.maxDelay - delay
+	}
+	time.AfterFunc(delay, func() {
+		if p.enterWindow(&waiter{byteCount: byteCount, maxWait: maxWait, start: start}) {
 			start()
 		}
 	})
@@ -52,7 +58,7 @@ func (p *Pacer) enterWindow(added *waiter) bool {
 	}
 	p.waiters, p.hasFilledWindow = append(p.waiters, added), true
 	timeout := time.Duration(float64(len(p.waiters)*added.byteCount) / (p.minRate * overloadRateShare) * float64(time.Second))
-	added.timer = time.AfterFunc(min(timeout, maxWindowWait), func() {
+	added.timer = time.AfterFunc(min(timeout, added.maxWait), func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if index := slices.Index(p.waiters, added); index >= 0 {

@@ -60,3 +60,21 @@ func TestWindowEndsWithTheWrites(t *testing.T) {
 	s.run(2*idleTimeout, 0, func(float64) {})
 	require.Zero(t, s.pacer.windowDuration)
 }
+
+func TestRequestWaitsForTheWindowWithWhatItsRateHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxDelay, byteCount = 400 * time.Millisecond, testMinRate / 4
+		startTime := time.Now()
+		controller := NewController(func() time.Duration { return time.Since(startTime) })
+		pacer := controller.AddRequestPacer(testMinRate, Slowdown{}, maxDelay)
+		controller.hasChecks.Store(true)
+		pacer.windowDuration = baselineLatency
+		delays := make(chan time.Duration, 3)
+		for range cap(delays) {
+			pacer.Schedule(byteCount, func() { delays <- time.Since(startTime) })
+		}
+		for _, expected := range []time.Duration{0, maxDelay + maxWindowWait, maxDelay + maxWindowWait} {
+			require.Equal(t, expected, <-delays)
+		}
+	})
+}
