@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,7 +170,19 @@ func (m *Manager) buildView() *clusterView {
 
 // listLedReplicas returns the status of the replicas that lead their groups.
 func (m *Manager) listLedReplicas() []multiraft.Status {
-	return slices.DeleteFunc(m.listReplicas(), func(status multiraft.Status) bool { return !status.IsLeader })
+	if m.options.Host == nil {
+		return nil
+	}
+	var statuses []multiraft.Status
+	for _, replica := range m.options.Host.Replicas() {
+		if !replica.IsLeader() {
+			continue
+		}
+		if status := replica.Status(); status.IsLeader {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
 }
 
 func (m *Manager) listReplicas() []multiraft.Status {

@@ -127,7 +127,7 @@ func (h *Host) wasRecentlyBlocked() bool {
 
 func (h *Host) leadsAnyGroup() bool {
 	for _, r := range h.getReplicaMap() {
-		if view := r.view.Load(); view != nil && view.IsLeader {
+		if r.IsLeader() {
 			return true
 		}
 	}

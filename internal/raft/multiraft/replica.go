@@ -158,6 +158,12 @@ func (r *Replica) publishView() {
 	r.view.Store(&termView{Leadership: r.leadership, configuration: r.configuration, voters: r.configuration.listVoters()})
 }
 
+// IsLeader reports whether the replica leads its group. Unlike Status, it takes no lock.
+func (r *Replica) IsLeader() bool {
+	view := r.view.Load()
+	return view != nil && view.IsLeader
+}
+
 // isLeading reports whether the replica currently leads term, without taking its lock.
 func (r *Replica) isLeading(term uint64) bool {
 	view := r.view.Load()
