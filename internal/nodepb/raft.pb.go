@@ -217,8 +217,10 @@ type RaftBatch struct {
 	ConfirmationRequests  []*ConfirmationRequest  `protobuf:"bytes,3,rep,name=confirmation_requests,json=confirmationRequests,proto3" json:"confirmation_requests,omitempty"`
 	ConfirmationResponses []*ConfirmationResponse `protobuf:"bytes,4,rep,name=confirmation_responses,json=confirmationResponses,proto3" json:"confirmation_responses,omitempty"`
 	Health                *StoreHealth            `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The receiver will get a commit offer for an entry of this batch or an earlier one, so its log write must not wait.
+	PrecedesOffer bool `protobuf:"varint,6,opt,name=precedes_offer,json=precedesOffer,proto3" json:"precedes_offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -284,6 +286,13 @@ func (x *RaftBatch) GetHealth() *StoreHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetPrecedesOffer() bool {
+	if x != nil {
+		return x.PrecedesOffer
+	}
+	return false
 }
 
 // RaftMessage is a raftpb.Message without its sender and receiver, which the header names.
@@ -476,8 +485,10 @@ type ConfirmationRequest struct {
 	Terms  []uint64               `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// The indexes in groups, ascending, whose outcome proves no freshness. A replica in its cold-start wait confirms only those.
 	ComparisonIndexes []uint32 `protobuf:"varint,4,rep,packed,name=comparison_indexes,json=comparisonIndexes,proto3" json:"comparison_indexes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The response may wait for another message.
+	IsDeferrable  bool `protobuf:"varint,5,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmationRequest) Reset() {
@@ -536,6 +547,13 @@ func (x *ConfirmationRequest) GetComparisonIndexes() []uint32 {
 		return x.ComparisonIndexes
 	}
 	return nil
+}
+
+func (x *ConfirmationRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 type ConfirmationResponse struct {
@@ -1950,13 +1968,14 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x0f\n" +
-	"\rRaftStreamEnd\"\xe9\x02\n" +
+	"\rRaftStreamEnd\"\x90\x03\n" +
 	"\tRaftBatch\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x128\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1c.tessaly.node.v1.RaftMessageR\bmessages\x12Y\n" +
 	"\x15confirmation_requests\x18\x03 \x03(\v2$.tessaly.node.v1.ConfirmationRequestR\x14confirmationRequests\x12\\\n" +
 	"\x16confirmation_responses\x18\x04 \x03(\v2%.tessaly.node.v1.ConfirmationResponseR\x15confirmationResponses\x124\n" +
-	"\x06health\x18\x05 \x01(\v2\x1c.tessaly.node.v1.StoreHealthR\x06health\"\x9d\x02\n" +
+	"\x06health\x18\x05 \x01(\v2\x1c.tessaly.node.v1.StoreHealthR\x06health\x12%\n" +
+	"\x0eprecedes_offer\x18\x06 \x01(\bR\rprecedesOffer\"\x9d\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1973,12 +1992,13 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x88\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xad\x01\n" +
 	"\x13ConfirmationRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x14\n" +
 	"\x05terms\x18\x03 \x03(\x04R\x05terms\x12-\n" +
-	"\x12comparison_indexes\x18\x04 \x03(\rR\x11comparisonIndexes\"J\n" +
+	"\x12comparison_indexes\x18\x04 \x03(\rR\x11comparisonIndexes\x12#\n" +
+	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xb5\x03\n" +

@@ -34,6 +34,8 @@ func (b *batchBuilder) addItems(items []outgoing) []outgoing {
 			b.batch.ConfirmationResponses = append(b.batch.ConfirmationResponses, item.response)
 		case item.health != nil:
 			b.batch.Health = item.health
+		case item.precedesOffer:
+			b.batch.PrecedesOffer = true
 		default:
 			if item.previousProposal != nil {
 				item.message.Context = encodeDigest(item.log, item.previousProposal)

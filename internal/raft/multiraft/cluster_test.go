@@ -70,6 +70,8 @@ type testStore struct {
 	tickCount atomic.Int64
 	// receivedEntryCount counts the entries that other stores have sent to this one.
 	receivedEntryCount atomic.Int64
+	// The peers have sent a batch that precedes an offer, and a deferrable confirmation request.
+	hasOfferNotice, hasDeferrableRequest atomic.Bool
 
 	host        *Host
 	server      *grpc.Server
@@ -298,6 +300,12 @@ func (s testStream) SendMsg(message any) error {
 	batch, _ := message.(*nodepb.RaftBatch)
 	for _, sent := range batch.GetMessages() {
 		s.connection.to.receivedEntryCount.Add(int64(len(sent.Entries)))
+	}
+	if batch.GetPrecedesOffer() {
+		s.connection.to.hasOfferNotice.Store(true)
+	}
+	if slices.ContainsFunc(batch.GetConfirmationRequests(), (*nodepb.ConfirmationRequest).GetIsDeferrable) {
+		s.connection.to.hasDeferrableRequest.Store(true)
 	}
 	return s.ClientStream.SendMsg(message)
 }

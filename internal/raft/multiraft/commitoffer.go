@@ -28,6 +28,8 @@ func (r *Replica) OfferCommit(term, index, gatewayStoreID uint64, send func(*nod
 	}
 	incarnations := r.host.incarnations
 	r.host.output.requireLogWrite()
+	// A spare follower would otherwise start its fsync only after the leader's.
+	r.host.getPeer(gatewayStoreID).appendLink.enqueue(outgoing{precedesOffer: true})
 	r.writer.acknowledgements.addWaiter(raftlog.Position{Index: index, Term: term}, func() {
 		// An incarnation of the gateway store that is verified after this reading finds the entry in this log.
 		send(&nodepb.CommitOffer{

@@ -155,3 +155,23 @@ func TestLeaderOffersNothingBehindAChangeOfTheVoters(t *testing.T) {
 	require.True(t, leader.tryCommit(testGroup, term, "later"))
 	require.Empty(t, offers)
 }
+
+func TestGatewayStoreStartsItsLogWriteBeforeTheOffer(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, term := c.pinLeader()
+	gatewayStore := c.stores[leader.id%3+1]
+	waitUntil(t, "the gateway store hears of an offer", func() bool {
+		offerEntry(t, leader, term, gatewayStore.id)
+		return gatewayStore.hasOfferNotice.Load()
+	})
+	require.False(t, c.stores[gatewayStore.id%3+1].hasOfferNotice.Load())
+
+	// This host has no group, and so no other spare write.
+	host := newTestCluster(t, 1, nil).stores[1].host
+	host.output.addSpareWrite()
+	require.NoError(t, (&batchReceiver{host: host}).receiveBatch(&nodepb.RaftBatch{PrecedesOffer: true}))
+	host.output.mutex.Lock()
+	defer host.output.mutex.Unlock()
+	require.False(t, host.output.hasSpareWrite)
+}

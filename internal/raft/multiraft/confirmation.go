@@ -32,6 +32,8 @@ type Claim struct {
 	GatewayStoreIncarnation, LeaderIncarnation uint64
 	// IsComparison means that the outcome will prove no gateway current, so that replicas in their cold-start wait may confirm.
 	IsComparison bool
+	// IsDeferrable lets a busy store's request, and then the response, wait up to deferralTimeout for another message.
+	IsDeferrable bool
 }
 
 // Confirmation is the outcome of one Claim.
@@ -180,6 +182,7 @@ func (c *confirmer) startRound(claims []Claim, report func([]Confirmation)) ([]C
 // stageRequests asks each peer about the claims in whose groups it votes, in the order of claims.
 func (c *confirmer) stageRequests(number uint64, claims []pendingClaim) {
 	requests := map[uint64]*nodepb.ConfirmationRequest{}
+	isDeferrable := c.host.output.expectsFrame() && !slices.ContainsFunc(claims, func(claim pendingClaim) bool { return !claim.IsDeferrable })
 	for i := range claims {
 		for _, storeID := range claims[i].view.voters {
 			if storeID == c.host.options.StoreID {
@@ -187,7 +190,9 @@ func (c *confirmer) stageRequests(number uint64, claims []pendingClaim) {
 			}
 			request := requests[storeID]
 			if request == nil {
-				request = &nodepb.ConfirmationRequest{Round: number, Groups: make([]uint32, 0, len(claims)-i), Terms: make([]uint64, 0, len(claims)-i)}
+				request = &nodepb.ConfirmationRequest{
+					Round: number, IsDeferrable: isDeferrable, Groups: make([]uint32, 0, len(claims)-i), Terms: make([]uint64, 0, len(claims)-i),
+				}
 				requests[storeID] = request
 			}
 			if claims[i].IsComparison {
@@ -197,7 +202,7 @@ func (c *confirmer) stageRequests(number uint64, claims []pendingClaim) {
 		}
 	}
 	for storeID, request := range requests {
-		c.host.getPeer(storeID).controlLink.enqueue(outgoing{request: request})
+		c.host.getPeer(storeID).controlLink.enqueue(outgoing{request: request, isDeferrable: isDeferrable})
 	}
 }
 

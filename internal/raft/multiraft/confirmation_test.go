@@ -143,3 +143,24 @@ func TestPendingClaimsAreBoundedAndFailOnClose(t *testing.T) {
 	require.Equal(t, MaxPendingClaims, failedCount)
 	require.ErrorIs(t, host.ConfirmLeadership(make([]Claim, 1), report), ErrStopped)
 }
+
+func TestBusyStoreDefersARoundOnlyIfAllItsClaimsAllowThat(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	leader, term := c.pinLeader()
+	isDeferred := func() bool {
+		return c.stores[leader.id%3+1].hasDeferrableRequest.Load() || c.stores[(leader.id+1)%3+1].hasDeferrableRequest.Load()
+	}
+	confirm := func(claims ...Claim) {
+		waitUntil(t, "the claims are confirmed", func() bool { return !slices.Contains(confirmClaims(t, leader.host, claims...), false) })
+	}
+	urgent, deferrable := Claim{Group: testGroup, Term: term}, Claim{Group: testGroup, Term: term, IsDeferrable: true}
+	leader.host.output.followerWriteTime.Store(int64(-time.Hour))
+	confirm(deferrable)
+	require.False(t, isDeferred(), "an idle store")
+	leader.host.output.followerWriteTime.Store(int64(time.Since(clockOrigin) + time.Hour))
+	confirm(deferrable, urgent)
+	require.False(t, isDeferred())
+	confirm(deferrable)
+	require.True(t, isDeferred())
+}

@@ -98,7 +98,7 @@ func (h *Host) reconnectPeer(storeID uint64) {
 	}
 }
 
-// outgoing is one item of a batch: a group's message, or a request, response or health report.
+// outgoing is one item of a batch: a group's message, a request, response or health report, or RaftBatch.precedes_offer.
 type outgoing struct {
 	log      *raftlog.Group
 	message  *raftpb.Message
@@ -106,6 +106,7 @@ type outgoing struct {
 	response *nodepb.ConfirmationResponse
 	health   *nodepb.StoreHealth
 
+	precedesOffer bool
 	// previousProposal has at most one entry, whose digest an append carries.
 	previousProposal []*raftpb.Entry
 	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.

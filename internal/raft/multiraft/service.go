@@ -137,13 +137,16 @@ type batchReceiver struct {
 }
 
 func (b *batchReceiver) receiveBatch(batch *nodepb.RaftBatch) error {
+	if batch.PrecedesOffer {
+		defer b.host.flushSpareWrite()
+	}
 	defer b.flushReplicas()
 	for _, request := range batch.ConfirmationRequests {
 		response, err := b.host.answerConfirmation(request)
 		if err != nil {
 			return err
 		}
-		b.peer.controlLink.enqueue(outgoing{response: response})
+		b.peer.controlLink.enqueue(outgoing{response: response, isDeferrable: request.IsDeferrable})
 	}
 	for _, response := range batch.ConfirmationResponses {
 		b.host.confirmer.receiveResponse(b.header.FromStoreId, b.header.Incarnation, response)

@@ -67,7 +67,7 @@ func (s *stream) requestGrants(message *nodepb.FollowRequest) {
 	for _, request := range message.GetGrantRequests() {
 		if subscriber := s.findSubscription(request.GetShard(), request.GetHolderId()); subscriber != nil {
 			claim := subscriber.publisher.term.Claim
-			claim.IsComparison = hub.options.IsInColdStartWait(request.GetShard())
+			claim.IsComparison, claim.IsDeferrable = hub.options.IsInColdStartWait(request.GetShard()), arrival.isDeferrable
 			if term := request.GetWitnessTerm(); term != 0 && term <= claim.Term {
 				claim.GatewayStoreID = message.GetWitnessStoreId()
 				claim.GatewayStoreIncarnation, claim.LeaderIncarnation = message.GetWitnessIncarnation(), message.GetLeaderIncarnation()
