@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// deferralTimeout is how long a message that no write waits for may wait for another to travel with.
+	// deferralTimeout is how long a message that no write waits for may wait in the shared link for any stream's frame.
 	deferralTimeout = 4 * time.Millisecond
 	// maxInlineBytes bounds what Flush encrypts and sends itself. It is below maxBatchBytes.
 	maxInlineBytes = 128 << 10
@@ -42,13 +42,7 @@ type link struct {
 	// needsLoad is set if queue has entries that may be only on disk.
 	needsLoad bool
 	// isStaged is set while the link is listed in Host.output.
-	isStaged          bool
-	deferralTimer     *time.Timer
-	isDeferralPending bool
-	// isBusy is set if the last two batches that a write waited for were within deferralTimeout. urgentTime is that of the last.
-	// Only appends merge, so the other lane is never busy.
-	isBusy     bool
-	urgentTime time.Time
+	isStaged bool
 
 	// sendMutex guards the remaining fields, and is held from taking the queue until it has been sent.
 	sendMutex sync.Mutex
@@ -62,7 +56,6 @@ type link struct {
 
 func (h *Host) startLink(storeID uint64, lane transport.Lane, maxQueueBytes int) *link {
 	l := &link{host: h, storeID: storeID, lane: lane, maxQueueBytes: maxQueueBytes, signal: make(chan struct{}, 1)}
-	l.deferralTimer = time.AfterFunc(deferralTimeout, l.flush)
 	h.startTask(l.run)
 	return l
 }
@@ -77,15 +70,9 @@ func (l *link) enqueue(item outgoing) {
 	l.queue = append(l.queue, item)
 	l.queueBytes += item.estimateSize()
 	l.needsLoad = l.needsLoad || raftlog.NeedsLoad(item.message.GetEntries()) || raftlog.NeedsLoad(item.previousProposal)
-	switch {
-	case l.isStaged:
-	case !item.isDeferrable || !l.isBusy:
-		// Without an append to merge with, a deferrable message waits in the shared link, for any stream's frame.
+	if !l.isStaged {
 		l.isStaged = true
 		l.host.output.addLink(l)
-	case !l.isDeferralPending:
-		l.isDeferralPending = true
-		l.deferralTimer.Reset(deferralTimeout)
 	}
 }
 
@@ -99,12 +86,8 @@ func (l *link) flush() {
 	l.mutex.Lock()
 	l.isStaged = false
 	if canSend && !l.needsLoad && l.queueBytes <= maxInlineBytes {
-		hasWaited := l.isDeferralPending
 		items := l.takeQueue()
-		if slices.ContainsFunc(items, func(item outgoing) bool { return !item.isDeferrable }) {
-			now := time.Now()
-			l.isBusy, l.urgentTime = l.lane == transport.LaneAppend && now.Sub(l.urgentTime) < deferralTimeout, now
-		} else if len(items) > 0 && !hasWaited {
+		if len(items) > 0 && !slices.ContainsFunc(items, func(item outgoing) bool { return !item.isDeferrable }) {
 			transport.DelayNextSend(l.stream.Context(), deferralTimeout)
 		}
 		l.mutex.Unlock()
@@ -119,10 +102,6 @@ func (l *link) flush() {
 
 // takeQueue requires both mutexes. The caller passes the result to sendItems.
 func (l *link) takeQueue() []outgoing {
-	if l.isDeferralPending {
-		l.isDeferralPending = false
-		l.deferralTimer.Stop()
-	}
 	items := l.queue
 	l.queue, l.queueBytes, l.needsLoad, l.spareQueue = l.spareQueue, 0, false, nil
 	return items

@@ -109,7 +109,7 @@ type outgoing struct {
 	precedesOffer bool
 	// previousProposal has at most one entry, whose digest an append carries.
 	previousProposal []*raftpb.Entry
-	// isDeferrable lets the item wait up to deferralTimeout for a batch that is sent anyway.
+	// isDeferrable lets the item wait up to deferralTimeout for a frame that is sent anyway.
 	isDeferrable bool
 }
 
