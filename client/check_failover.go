@@ -118,6 +118,7 @@ func (c *Client) runScanner() {
 			continue
 		}
 		c.backlog.Update(now, c.outstandingCheckCount.Load())
+		c.hedgeBudget.decayAnswerCount(now)
 		current := c.routing.Load()
 		if c.isHedgeDelayAdaptive {
 			c.updateHedgeDelays(current.gateways)

@@ -10,7 +10,7 @@ import (
 )
 
 // A check is hedged, that is, also sent to another gateway, once it has taken several times as long as the gateways usually do.
-// A budget bounds those early hedges. The ones after Options.HedgeDelay need none. journal/failover.md has the measurements.
+// A budget bounds the hedges before slowAnswerFactor times Options.HedgeDelay. journal/failover.md has the measurements.
 
 const (
 	// The hedge delay is latencyFactor times the usual latency, and at least minHedgeDelay.
@@ -19,9 +19,6 @@ const (
 	// slowAnswerFactor multiplies Options.HedgeDelay for a check whose stream still delivers other
 	// answers. Such a gateway is usually busy, and hedging without a budget would add to the load.
 	slowAnswerFactor = 5
-	// Every answersPerHedge answers allow one early hedge, of which maxHedgeBurst can be saved.
-	answersPerHedge = 10
-	maxHedgeBurst   = 4096
 	// hedgeTimerResolution is the shortest wait of a stream's hedge timer.
 	hedgeTimerResolution = time.Millisecond
 	// minOpenGatewayCount gateways have an open stream, so that a hedge waits for no handshake.
@@ -52,23 +49,6 @@ func (e *latencyEstimate) observe(sample time.Duration) {
 
 func (e *latencyEstimate) lowerTo(sample time.Duration) {
 	e.nanoseconds.Store(int64(min(e.load(), max(sample, time.Microsecond))))
-}
-
-// hedgeBudget counts the answers that are owed for early hedges.
-type hedgeBudget struct{ debt atomic.Int64 }
-
-func (b *hedgeBudget) addAnswers(count int64) {
-	if debt := b.debt.Load(); debt > 0 {
-		b.debt.Add(-min(count, debt))
-	}
-}
-
-func (b *hedgeBudget) takeHedge() bool {
-	if b.debt.Load() >= maxHedgeBurst*answersPerHedge {
-		return false
-	}
-	b.debt.Add(answersPerHedge)
-	return true
 }
 
 // loadHedgeDelay returns the time within which an answer of the gateway counts as prompt.
@@ -190,6 +170,7 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (overdue overdueCheck
 	// If no gateway answers promptly, a second copy only lengthens another queue.
 	canHedgeEarly := c.hasFailover() && !c.backlog.HasStandingQueue()
 	canHedgeLate, lateDelay := c.hasFailover(), c.options.HedgeDelay
+	outstandingCount := c.outstandingCheckCount.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now-s.lastReceiveTime < lateDelay {
@@ -215,7 +196,8 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (overdue overdueCheck
 				isEarly := canHedgeEarly && check.resendCount == 0 && age >= earlyDelay
 				isLate := canHedgeLate && age >= lateDelay<<check.resendCount
 				overdue.isStalled = overdue.isStalled || (isEarly || isLate) && now-s.lastPromptTime >= earlyDelay
-				if isLate || isEarly && c.hedgeBudget.takeHedge() {
+				isExempt := age >= slowAnswerFactor*c.options.HedgeDelay<<check.resendCount
+				if isLate && (isExempt || c.hedgeBudget.takeLateHedge(outstandingCount)) || isEarly && c.hedgeBudget.takeEarlyHedge(outstandingCount) {
 					overdue.hedges = append(overdue.hedges, check.createHedge(s.gateway))
 				}
 			}

@@ -14,6 +14,8 @@ const (
 	// once after a brief stall, and only after a while to a gateway that has failed for long.
 	probeIntervalDivisor = 4
 	maxProbeInterval     = 250 * time.Millisecond
+	// A slow answer to a probe costs a hedge. Without that budget, the next probe waits for unbudgetedProbeDelay.
+	unbudgetedProbeDelay = 2 * time.Second
 	// requiredProbeCount is the number of consecutive prompt answers that make a gateway usable again.
 	requiredProbeCount = 3
 )
@@ -53,6 +55,9 @@ func (g *gateway) probeUntilHealthy() {
 			g.client.setHealth(g, degraded)
 		case !isResponsive:
 			g.markUnhealthy(degraded)
+		}
+		if isAnswered && !isResponsive && !g.client.hedgeBudget.takeLateHedge(0) {
+			wakeup.Sleep(g.lifetime, unbudgetedProbeDelay)
 		}
 	}
 }

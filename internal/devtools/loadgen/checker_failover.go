@@ -21,6 +21,11 @@ const (
 	// A stream caller hedges a check after hedgeLatencyFactor times its usual latency, within the Go client's bounds.
 	hedgeLatencyFactor = 4
 	minHedgeDelay      = 5 * time.Millisecond
+	// Every answersPerHedge answers pay for one hedge, and a caller may owe maxHedgeBurst. Without that budget it hedges
+	// after unbudgetedHedgeDelay. These are the Go client's values at the rate of one of the fleet's callers.
+	answersPerHedge      = 10
+	maxHedgeBurst        = 5
+	unbudgetedHedgeDelay = 5 * client.DefaultHedgeDelay
 	// A stream caller replaces a lost connection within maxStandbyDelay, as the Go client does, or once a check needs it.
 	maxStandbyDelay = 10 * time.Second
 	// unaryAttemptTimeout is the time after which a unary caller leaves a gateway that has not answered.
@@ -57,8 +62,10 @@ type failoverCaller struct {
 	nextAttemptTime time.Duration
 	// standbyDialTime, unless zero, is when a lost connection is replaced.
 	standbyDialTime time.Duration
-	usualLatency    time.Duration
-	lastFailure     error
+	// hedgeDebt counts the answers that are owed for hedges.
+	hedgeDebt    int
+	usualLatency time.Duration
+	lastFailure  error
 }
 
 // callerSlot is a caller's connection to one gateway, or the need for one.
@@ -168,6 +175,9 @@ func (c *failoverCaller) advance(loop *eventLoop) {
 				c.dueTime.Store(int64(deadline))
 				return
 			}
+			if pending != nil && c.hasHedgeBudget() {
+				c.hedgeDebt += answersPerHedge
+			}
 			c.sendCheck(loop, slot, now)
 		}
 	}
@@ -205,9 +215,13 @@ func (c *failoverCaller) sendCheck(loop *eventLoop, slot *callerSlot, now time.D
 	}
 }
 
+func (c *failoverCaller) hasHedgeBudget() bool { return c.hedgeDebt < maxHedgeBurst*answersPerHedge }
+
 func (c *failoverCaller) computeAttemptTimeout() time.Duration {
 	if len(c.slots) == 1 {
 		return unaryAttemptTimeout
+	} else if !c.hasHedgeBudget() {
+		return unbudgetedHedgeDelay
 	} else if c.usualLatency == 0 {
 		return client.DefaultHedgeDelay
 	}
@@ -241,6 +255,7 @@ func (c *failoverCaller) handleAnswer(connection *loopConnection, answer Answer)
 		isCurrent := slot.pendingSerial == c.checkSerial
 		slot.pendingSerial, slot.avoidedSince = 0, 0
 		if c.observeLatency(now - slot.sendTime); isCurrent {
+			c.hedgeDebt = max(c.hedgeDebt-1, 0)
 			c.completeCheck(answer)
 		}
 	case len(c.slots) == 1:
