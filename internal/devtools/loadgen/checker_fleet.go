@@ -31,7 +31,7 @@ func OpenFleetChecker(ctx context.Context, options UnaryOptions) (Pool, error) {
 	}
 	return OpenPool(ctx, PoolOptions{
 		ConnectionCount: options.ConnectionCount, Concurrency: options.ConnectionCount, BatchSize: 1, CheckRate: options.CheckRate,
-		ReplacementPeriod: FleetReplacementPeriod, Dial: newFleetDial(options), FallbackDials: fallbackDials,
+		ReplacementPeriod: FleetReplacementPeriod, Dial: newFleetDial(options), FallbackDials: fallbackDials, HasDedicatedCores: options.HasDedicatedCores,
 	})
 }
 

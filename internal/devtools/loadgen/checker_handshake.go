@@ -2,29 +2,26 @@ package loadgen
 
 import (
 	"context"
-	"runtime"
 	"sync"
-)
 
-// processorsPerHandshake leaves most of the generator's processors to its event loops.
-const processorsPerHandshake = 3
+	"github.com/tessaly/registry/internal/admission/cpushare"
+)
 
 // handshakeLimit bounds the client handshakes that compute at one time, but not those that wait for a server. Thousands of
 // runnable goroutines would otherwise delay the checks of every other caller, which real callers on separate hosts cannot do.
 type handshakeLimit struct {
 	// A new handshake passes entry before it waits for one of slots, so it does not delay those in progress.
 	entry sync.Mutex
-	slots chan struct{}
+	slots cpushare.Share
 }
 
-var getHandshakeLimit = sync.OnceValue(func() *handshakeLimit {
-	return &handshakeLimit{slots: make(chan struct{}, divideRoundingUp(runtime.GOMAXPROCS(0), processorsPerHandshake))}
-})
+// sharedHandshakeLimit applies to the whole process.
+var sharedHandshakeLimit handshakeLimit
 
 type handshakeLimitKey struct{}
 
 func withHandshakeLimit(ctx context.Context) context.Context {
-	return context.WithValue(ctx, handshakeLimitKey{}, getHandshakeLimit())
+	return context.WithValue(ctx, handshakeLimitKey{}, &sharedHandshakeLimit)
 }
 
 // findHandshakeLimit returns nil, which sets no bound, unless ctx derives from withHandshakeLimit.
@@ -45,12 +42,12 @@ func (l *handshakeLimit) waitForEntry() {
 
 func (l *handshakeLimit) acquireSlot() {
 	if l != nil {
-		l.slots <- struct{}{}
+		l.slots.Acquire()
 	}
 }
 
 func (l *handshakeLimit) releaseSlot() {
 	if l != nil {
-		<-l.slots
+		l.slots.Release()
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// maxRatePerLoop keeps a loop's thread half busy at 33 µs per check, so that it can take over from a stalled one.
 	maxRatePerLoop = 15_000
+	// maxRatePerDedicatedLoop does the same for a loop that never sleeps.
+	maxRatePerDedicatedLoop = 20_000
 	// coresPerPeakLoop leaves cores to the other callers' loops.
 	coresPerPeakLoop = 4
 	// maxSendsBetweenPolls keeps a loop that is behind its schedule from leaving answers unread.
@@ -61,6 +63,8 @@ type eventLoop struct {
 	// lastFailure explains why connections are missing.
 	lastFailure error
 
+	// beforePoll is set by StartSpinning.
+	beforePoll func()
 	// waiting holds the checks that found no idle connection.
 	waiting []*Check
 	// spareReader, unless nil, is not in the middle of an answer.
@@ -100,6 +104,8 @@ func countLoops(options PoolOptions) int {
 	count := divideRoundingUp(options.CheckRate, maxRatePerLoop)
 	if options.CheckRate == Peak {
 		count = divideRoundingUp(runtime.GOMAXPROCS(0), coresPerPeakLoop)
+	} else if options.HasDedicatedCores {
+		count = divideRoundingUp(options.CheckRate, maxRatePerDedicatedLoop)
 	}
 	return min(max(count, 1), options.ConnectionCount)
 }
@@ -139,6 +145,27 @@ func (c *loopChecker) getLoop(index int) *eventLoop {
 }
 
 func (c *loopChecker) getElapsed() time.Duration { return time.Since(c.origin) }
+
+// Loop is an event loop of a Pool.
+type Loop interface {
+	// StartSpinning makes the loop poll without sleeping, and call beforePoll each time. It must precede Start.
+	StartSpinning(beforePoll func())
+}
+
+// ListLoops returns the event loops of the callers' checkers.
+func ListLoops(callers []Caller) (loops []Loop) {
+	for _, caller := range callers {
+		if pool, hasLoops := caller.Checker.(*loopChecker); hasLoops {
+			for _, loop := range pool.loops {
+				loops = append(loops, loop)
+			}
+		}
+	}
+	return loops
+}
+
+// StartSpinning implements Loop.
+func (l *eventLoop) StartSpinning(beforePoll func()) { l.beforePoll = beforePoll }
 
 // StartCheck is never called: newCheckSenders passes each check to one of the loops.
 func (c *loopChecker) StartCheck(check *Check) {
@@ -338,6 +365,10 @@ func (l *eventLoop) writeRequest(connection *loopConnection, check *Check) (err 
 
 // poll reads the answers that have arrived. If there are none, it waits for one for up to timeout.
 func (l *eventLoop) poll(timeout time.Duration) {
+	if l.beforePoll != nil {
+		l.beforePoll()
+		timeout = 0
+	}
 	l.sendCount = 0
 	l.readAnswers(l, timeout)
 	now := time.Now()

@@ -43,8 +43,9 @@ type UnaryOptions struct {
 	// AdminToken authenticates gRPC requests if TLS has no client certificate.
 	AdminToken      string
 	ConnectionCount int
-	// CheckRate is as in PoolOptions.
-	CheckRate int
+	// CheckRate and HasDedicatedCores are as in PoolOptions.
+	CheckRate         int
+	HasDedicatedCores bool
 	// OmitSendTime selects the barrier path.
 	OmitSendTime bool
 	// FallbackAddresses are the gateways of other zones to which the callers of OpenFleetChecker fail over.
@@ -101,6 +102,8 @@ type PoolOptions struct {
 	ReplacementPeriod time.Duration
 	// CheckRate is the expected rate per second, or Peak. It selects the number of threads.
 	CheckRate int
+	// HasDedicatedCores selects fewer event loops, because each will have a core of its own.
+	HasDedicatedCores bool
 }
 
 // Pool sends each check on the connection that has been idle longest, so that the checks spread evenly over all

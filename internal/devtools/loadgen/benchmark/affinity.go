@@ -36,6 +36,11 @@ func (o *Options) usesCoreSets(coreCount int) bool {
 	return o.Profile == nil && (o.CoresPerGateway > 0 || (isSufficient && !o.DisableCoreSets))
 }
 
+// dedicatesCoresToLoops reports whether the generator's event loops get a core each, if there are enough.
+func (o *Options) dedicatesCoresToLoops(coreCount int) bool {
+	return o.Callers.Protocol == ProtocolFleet && o.CoresPerGateway == 0 && o.usesCoreSets(coreCount)
+}
+
 // buildNodeEnvironment leaves GOMAXPROCS empty for nodes that will be confined, unless the user has set
 // it. Their runtimes then use all cores during the preload, and adopt a core set within a second.
 func (o *Options) buildNodeEnvironment() []string {
@@ -139,6 +144,19 @@ func (t *Target) confineProcesses(options *Options, callers *CallerSet) (restore
 	}
 	restore = func() error { return setOwnAffinity(cores) }
 	err = errors.Join(setOwnAffinity(t.coreSets[generatorName]), setProcessAffinity(t.cluster.Manifest().ProxyPID, t.coreSets[proxyName]))
+	if options.dedicatesCoresToLoops(len(cores)) {
+		t.pinner = pinLoops(callers.Callers, t.coreSets[generatorName])
+	}
+	if t.pinner != nil {
+		for _, node := range t.cluster.ListNodes(devcluster.RoleVault) {
+			t.coreSets[node.Name] = t.pinner.sharedCores
+		}
+		stopConfinement := t.pinner.startConfinement()
+		restore = func() error {
+			stopConfinement()
+			return setOwnAffinity(cores)
+		}
+	}
 	for _, node := range nodes {
 		err = errors.Join(err, t.confineNode(node.Name))
 	}
@@ -163,14 +181,16 @@ func (t *Target) confineNode(name string) error {
 
 // lendCoresToGenerator adds the cores of stopped nodes to the generator's, which must make the handshakes of all their callers.
 func (t *Target) lendCoresToGenerator(nodeNames []string) error {
-	cores := t.coreSets[generatorName]
-	if len(cores) == 0 {
-		return nil
-	}
+	var cores []int
 	for _, name := range nodeNames {
-		cores = slices.Concat(cores, t.coreSets[name])
+		cores = append(cores, t.coreSets[name]...)
 	}
-	return setOwnAffinity(cores)
+	if t.pinner != nil {
+		t.pinner.addSharedCores(cores)
+	} else if len(cores) > 0 {
+		return setOwnAffinity(slices.Concat(cores, t.coreSets[generatorName]))
+	}
+	return nil
 }
 
 // setOwnAffinity also updates GOMAXPROCS at once, because the generator is sized by it.

@@ -22,19 +22,34 @@ func listAvailableCores() (cores []int) {
 	return cores
 }
 
-// setProcessAffinity makes two passes, because a thread that starts during the first may inherit the old set.
-func setProcessAffinity(pid int, cores []int) error {
+func setThreadAffinity(threadID int, cores []int) error {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
 	}
+	return unix.SchedSetaffinity(threadID, &set)
+}
+
+func getThreadID() int { return unix.Gettid() }
+
+// listOwnThreads returns none if /proc is unreadable.
+func listOwnThreads() (threadIDs []int) {
+	threads, _ := procfs.AllThreads(unix.Getpid())
+	for _, thread := range threads {
+		threadIDs = append(threadIDs, thread.PID)
+	}
+	return threadIDs
+}
+
+// setProcessAffinity makes two passes, because a thread that starts during the first may inherit the old set.
+func setProcessAffinity(pid int, cores []int) error {
 	for range 2 {
 		threads, err := procfs.AllThreads(pid)
 		if err != nil {
 			return fmt.Errorf("list threads: pid=%d: %w", pid, err)
 		}
 		for _, thread := range threads {
-			if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := setThreadAffinity(thread.PID, cores); err != nil && !errors.Is(err, unix.ESRCH) {
 				return fmt.Errorf("set CPU affinity: pid=%d: %w", pid, err)
 			}
 		}

@@ -8,3 +8,9 @@ import "errors"
 func listAvailableCores() []int { return nil }
 
 func setProcessAffinity(int, []int) error { return errors.ErrUnsupported }
+
+func setThreadAffinity(int, []int) error { return errors.ErrUnsupported }
+
+func getThreadID() int { return 0 }
+
+func listOwnThreads() []int { return nil }

@@ -134,6 +134,7 @@ func (s *CallerSet) addCaller(ctx context.Context, gateway *tessalyv1.Endpoint, 
 func (s *CallerSet) openChecker(ctx context.Context, gateway *tessalyv1.Endpoint, options CallerOptions, connectionCount int) (loadgen.Pool, error) {
 	unary := s.buildUnaryOptions(gateway, options)
 	unary.ConnectionCount, unary.CheckRate = connectionCount, options.computeCheckRate(len(s.Gateways))
+	unary.HasDedicatedCores = options.hasDedicatedCores
 	switch options.Protocol {
 	case ProtocolGRPC, ProtocolFleet:
 		if options.OpenChecker != nil {

@@ -64,8 +64,9 @@ type CallerOptions struct {
 	// It requires the benchmark's own cluster, whose CA certificate is in caFile.
 	OpenChecker func(ctx context.Context, options loadgen.UnaryOptions, caFile string) (loadgen.Pool, error)
 
-	// checkRate is this worker's, for loadgen.UnaryOptions.
-	checkRate int
+	// checkRate is this worker's. It and hasDedicatedCores are for loadgen.UnaryOptions.
+	checkRate         int
+	hasDedicatedCores bool
 }
 
 // DatasetOptions describes the data to load.

@@ -136,6 +136,7 @@ func measureModel(ctx context.Context, options *Options, target *Target, model *
 	}
 	callerOptions := options.Callers
 	callerOptions.checkRate = options.computeShare(options.Workload.CheckRate)
+	callerOptions.hasDedicatedCores = options.dedicatesCoresToLoops(len(listAvailableCores()))
 	if callerOptions.Protocol == ProtocolFleet {
 		callerOptions.ConnectionCount = cmp.Or(callerOptions.ConnectionCount, fleetConnectionCount)
 	}

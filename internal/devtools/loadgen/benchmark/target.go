@@ -24,6 +24,8 @@ type Target struct {
 	cluster *devcluster.Cluster
 	// coreSets is nil unless the processes of cluster are confined.
 	coreSets coreAssignment
+	// pinner is nil unless the generator's event loops have a core each.
+	pinner *loopPinner
 	// control has the profile's identity, and fails over between all gateways.
 	control   *client.Client
 	endpoints []*tessalyv1.Endpoint
