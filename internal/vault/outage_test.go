@@ -27,15 +27,6 @@ func (h *harness) startOutage(names ...string) {
 	}
 }
 
-// waitUntilImageWithoutAStore advances the clock, because the image first waits for a store that does not answer.
-func (h *harness) waitUntilImageWithoutAStore(name string) {
-	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
-		if !assert.Len(t, status.GetRestorableIntervals(), 2) {
-			h.clock.Advance(100 * time.Millisecond)
-		}
-	})
-}
-
 func (h *harness) waitUntilImageAfterGap(name string) {
 	h.waitUntil(name, func(t assert.TestingT, status *vaultv1.GetStatusResponse) {
 		assert.Len(t, status.GetRestorableIntervals(), 2)
@@ -118,7 +109,12 @@ func TestEveryRunThatOneStoreOrCopyHasIsArchived(t *testing.T) {
 			h.cluster.SetHoles("c", func(sequence uint64) bool { return sequence <= 20 || 30 < sequence && sequence <= 50 })
 			h.cluster.SetCut(func(store, _ string) bool { return isStoreLate && store == "c" })
 			h.start("a1")
-			h.waitUntilImageWithoutAStore("a1")
+			if isStoreLate {
+				// The image waits 3 s for the silent store. A step above openGapThreshold would add a gap.
+				h.waitUntilArchived("a1", gap{0, entriesMissing, 11, 50, false}, gap{0, imageMissing, 51, 60, false})
+				h.clock.Advance(3 * time.Second)
+			}
+			h.waitUntilImageAfterGap("a1")
 			h.cluster.SetCut(nil)
 			listExpectedGaps := func(isPermanent bool) []gap {
 				return []gap{{0, entriesMissing, 11, 20, isPermanent}, {0, imageMissing, 21, 30, isPermanent}, {0, entriesMissing, 31, 50, isPermanent}, {0, imageMissing, 51, 60, isPermanent}}
