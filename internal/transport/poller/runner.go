@@ -76,7 +76,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	p, now := r.poller, ReadClock()
 	p.timers.runDue(now)
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	if r.isNew {
 		r.isNew, r.busyTime, p.isRunnerRequested = false, now, false
 	} else if now-r.busyTime > yieldInterval {
