@@ -16,6 +16,8 @@ type Link struct {
 	// answeredTime is the monotonic send time of the last round that the store has answered.
 	answeredTime atomic.Int64
 	isSuperseded atomic.Bool
+	// incarnationTime is answeredTime at the last change of any incarnation. A replaced reply until then may be a superseded process's.
+	incarnationTime atomic.Int64
 	// incarnations has the store's own incarnation, and the highest that it knows of each other store. set.mutex guards it.
 	incarnations map[uint64]uint64
 
@@ -60,6 +62,7 @@ func (s *LinkSet) recordIncarnations(source *Link, incarnations map[uint64]uint6
 	defer s.mutex.Unlock()
 	source.incarnations = incarnations
 	for voter, link := range s.byVoter {
+		link.incarnationTime.Store(max(link.answeredTime.Load(), 0))
 		own, isSuperseded := link.incarnations[voter], !mayUnmark && link.isSuperseded.Load()
 		for _, other := range s.byVoter {
 			isSuperseded = isSuperseded || own != 0 && other.incarnations[voter] > own

@@ -92,6 +92,10 @@ var mutants = []mutant{
 	{"rule 22, release from another term's leader", "probe.go", "reply.LastTerm == h.term && reply.Released", "reply.Released"},
 	{"rule 22, release of changes that the holder lacks", "probe.go", " && reply.Released.Sequence <= h.known", ""},
 	{"rule 22, reported log taken as released", "probe.go", "h.release(reply.Released)", "h.release(Position{Sequence: h.known})"},
+	{"rule 23, report from before the arrival", "earlierreports.go", ":= max(arrival,", ":= max(arrival-20*time.Millisecond,"},
+	{"rule 23, one voter's log is the floor", "earlierreports.go", "floor = max(floor, lastSequence);", "floor = lastSequence;"},
+	{"rule 23, log of another term", "earlierreports.go", "if counted.LastTerm != h.term {", "if false {"},
+	{"rule 23, follower's floor", "earlierreports.go", "lastSequence); releasedFloor != 0 {", "lastSequence); true {"},
 }
 
 // TestSimulationDetectsRemovedRules compiles the package with each mutant in a build overlay, and requires

@@ -54,6 +54,8 @@ type report[Change any] struct {
 	otherChanges changesByKey[Change]
 	// peers and outgoingPeers are the reports of Voters and OutgoingVoters that name the same configuration (rule 14).
 	peers, outgoingPeers reportSet
+	// earlier is nil if the report has replaced none.
+	earlier *earlierReports
 }
 
 // proof summarizes the reports that hold for a round after a query's arrival, which include a majority.
@@ -151,8 +153,7 @@ func (p *probeState[Change]) forgetLeaderFloor(link *Link) {
 func (p *probeState[Change]) putReport(received report[Change], term uint64) {
 	index := slices.IndexFunc(p.reports, func(old report[Change]) bool { return old.link == received.link })
 	if index >= 0 && p.reports[index].hasConfigurationOf(&received) {
-		received.peers, received.outgoingPeers = p.reports[index].peers, p.reports[index].outgoingPeers
-		p.reports[index] = received
+		p.reports[index].replaceWith(&received)
 	} else {
 		p.removeReport(received.link)
 		p.reports = append(p.reports[max(len(p.reports)+1-maxReports, 0):], received)
@@ -264,9 +265,16 @@ func (h *Holder[Change]) tryAnyProof(candidate *waiter[Change]) bool {
 	if !exists || candidate.kind != awaitsAnyProof {
 		return h.tryRead(candidate)
 	}
-	candidate.lowerFloor(found.floor)
+	if candidate.lowerFloor(found.floor); h.tryRead(candidate) {
+		return true
+	}
+	if floor := h.findLowestFloor(found, candidate.arrival); floor < candidate.floor {
+		if candidate.lowerFloor(floor); h.tryRead(candidate) {
+			return true
+		}
+	}
 	// Rule 13: the stream may never reach the end of another term's log, but its voter has reported the changes.
-	return h.tryRead(candidate) || !candidate.isBlockedByReport && h.canUseReportedChanges(found) && h.tryReportedChanges(candidate, found)
+	return !candidate.isBlockedByReport && h.canUseReportedChanges(found) && h.tryReportedChanges(candidate, found)
 }
 
 func (h *Holder[Change]) canUseReportedChanges(found proof) bool {

@@ -365,3 +365,32 @@ func TestOnlyARequestThatNothingAwaitsIsDeferrable(t *testing.T) {
 	holder.SubmitBarrier(now, new(recordingQuery))
 	require.False(t, holder.CreateRequest(now, false).IsDeferrable)
 }
+
+// The simulation has no incarnations, and its logs rarely change their term between two rounds of one query.
+func TestQueryUsesTheFirstReportAfterItsArrival(t *testing.T) {
+	build := func(voter, lastTerm, lastSequence uint64) voterReply {
+		return voterReply{voter: voter, ProbeReply: freshness.ProbeReply[change]{Voters: []uint64{1, 2, 3}, LastTerm: lastTerm, LastSequence: lastSequence, After: 2}}
+	}
+	restarted, moved := build(1, 1, 2), build(1, 1, 1)
+	restarted.incarnations, moved.Voters = map[uint64]uint64{1: 3}, []uint64{1, 2, 4}
+	for name, test := range map[string]struct {
+		between  voterReply
+		expected bool
+	}{
+		"no change":             {voterReply{voter: 1}, true},
+		"the same log":          {build(1, 1, 2), true},
+		"a refusal":             {buildRefusal(1), false},
+		"another term":          {build(1, 2, 2), false},
+		"another configuration": {moved, false},
+		"another incarnation":   {restarted, false},
+	} {
+		holder := newHolderWithPendingChange(nil)
+		voters := newScriptedVoters(holder)
+		for _, reply := range []voterReply{build(1, 1, 1), test.between, build(1, 1, 2), build(2, 1, 1)} {
+			voters.now += 10
+			voters.answerRound(reply)
+		}
+		require.Equal(t, test.expected, holder.TryAnswer(freshness.Instant{Monotonic: 10}, 0, new(rowQuery)), name)
+		require.False(t, holder.TryAnswer(freshness.Instant{Monotonic: 21}, 0, new(rowQuery)), name)
+	}
+}
