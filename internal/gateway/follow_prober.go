@@ -21,11 +21,10 @@ const (
 	// minBusyRoundSpacing applies while the event loop is busy. Checks then also wait for a runner,
 	// and fewer rounds shorten that wait. See journal/fleet-capacity.md.
 	minBusyRoundSpacing = 400 * time.Microsecond
-	// Rounds are also far enough apart that maxMessagesInFlight are unanswered, unless fewer than minRoundsInFlight would then
-	// overlap. A network or store that their packets slow down so gets fewer. See journal/probe-messages.md.
-	maxMessagesInFlight = 18
-	minRoundsInFlight   = 3
-	maxAdaptiveSpacing  = 5 * time.Millisecond
+	// Rounds are also a spacingDivisor-th of their duration apart for each message after the first, up to half of it. A
+	// network or store that their packets slow down so gets fewer. See journal/probe-messages.md.
+	spacingDivisor     = 10
+	maxAdaptiveSpacing = 5 * time.Millisecond
 )
 
 // prober connects the gateway's barrier with its shards and its probe streams. It implements barrier.Sender. Rounds
@@ -93,13 +92,15 @@ func (p *prober) SendRound(now time.Duration) time.Duration {
 	// Two consecutive rounds never omit the same zone.
 	p.allZonesTime.Store(int64(p.sendTime))
 	p.sendTime = now
-	p.continueLeaderRounds()
+	if p.needsLeaderRound() {
+		p.barrier.RequestNext()
+	}
 	return p.spacing
 }
 
 // computeRoundSpacing takes the number of a round's messages to other processes, and its expected duration.
 func computeRoundSpacing(messageCount int, duration time.Duration) time.Duration {
-	adaptiveSpacing := min(duration*time.Duration(messageCount)/maxMessagesInFlight, duration/minRoundsInFlight, maxAdaptiveSpacing)
+	adaptiveSpacing := min(duration*time.Duration(messageCount-1)/spacingDivisor, duration/2, maxAdaptiveSpacing)
 	return max(minRoundSpacing, time.Duration(messageCount)*spacingPerMessage, adaptiveSpacing)
 }
 
@@ -128,15 +129,13 @@ func (p *prober) planRound(sessions map[uint64]*session, now time.Duration) (omi
 func (p *prober) requestLeaderRound(arrival time.Duration) {
 	storeMaximum(&p.leaderRoundTime, int64(arrival))
 	p.barrier.Request(arrival)
-	p.continueLeaderRounds()
-}
-
-// continueLeaderRounds requests the next round if a zone has had none since leaderRoundTime.
-func (p *prober) continueLeaderRounds() {
-	if p.allZonesTime.Load() <= p.leaderRoundTime.Load() {
+	if p.needsLeaderRound() {
 		p.barrier.RequestNext()
 	}
 }
+
+// needsLeaderRound reports whether a zone has had no round since leaderRoundTime.
+func (p *prober) needsLeaderRound() bool { return p.allZonesTime.Load() <= p.leaderRoundTime.Load() }
 
 func storeMaximum(target *atomic.Int64, value int64) {
 	for previous := target.Load(); value > previous && !target.CompareAndSwap(previous, value); {

@@ -72,6 +72,56 @@ func TestRoundsNeverRelyOnASlowOrUnreachableZone(t *testing.T) {
 	}
 }
 
+func TestOneLateResponseDoesNotStopTheOmissionOfZones(t *testing.T) {
+	_, sendRound, calls := buildZonedProber()
+	for _, call := range calls {
+		call.observeRoundTrip(time.Millisecond)
+	}
+	calls["b"].observeRoundTrip(time.Second)
+	sendRound(0)
+	require.ElementsMatch(t, []string{"ab", "ac"}, []string{sendRound(100 * time.Microsecond), sendRound(200 * time.Microsecond)})
+}
+
+func TestRoundsDoNotRelyOnAStoreThatHasStoppedAnswering(t *testing.T) {
+	_, sendRound, calls := buildZonedProber()
+	for now := time.Duration(0); now < 3*maxResponseDelay; now += minRoundSpacing {
+		if zones := sendRound(now); now > 2*maxOmissionDelay {
+			require.Contains(t, zones, "ab", "now=%s", now)
+		}
+		for _, zone := range []string{"a", "b"} {
+			calls[zone].link.ReceiveResponse(nil, func() bool { return true })
+		}
+	}
+}
+
+func TestBlockedCheckGetsRoundsUntilEveryZoneHasHadOne(t *testing.T) {
+	g, sendRound, _ := buildZonedProber()
+	sendRound(0)
+	g.prober.requestLeaderRound(time.Hour + 50*time.Microsecond)
+	for _, now := range []time.Duration{100 * time.Microsecond, 200 * time.Microsecond} {
+		require.True(t, g.prober.needsLeaderRound(), "now=%s", now)
+		require.Len(t, sendRound(now), 2)
+	}
+	require.False(t, g.prober.needsLeaderRound())
+}
+
+func TestSpacingGrowsWithTheMessagesAndTheDurationOfARound(t *testing.T) {
+	for _, test := range []struct {
+		messageCount       int
+		duration, expected time.Duration
+	}{
+		{0, time.Second, minRoundSpacing},
+		{1, time.Second, minRoundSpacing},
+		{3, time.Millisecond, 3 * spacingPerMessage},
+		{3, 10 * time.Millisecond, 2 * time.Millisecond},
+		{9, 4 * time.Millisecond, 2 * time.Millisecond},
+		{9, time.Second, maxAdaptiveSpacing},
+		{100, time.Second, 100 * spacingPerMessage},
+	} {
+		require.Equal(t, test.expected, computeRoundSpacing(test.messageCount, test.duration), "%+v", test)
+	}
+}
+
 // The interval follows the smallest gateway of the cluster where leases are enabled.
 func TestFanOutIntervalDoesNotSpaceRounds(t *testing.T) {
 	g, _, _ := buildZonedProber()
