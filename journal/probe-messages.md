@@ -53,6 +53,7 @@ The large layout on a busy machine, per second. Its stores were also idle gatewa
 | No hash for a proposal above 32 KiB, and no refusal above 1 MiB | Checks without a majority after their round fell from 89 to 189 a second to none. They had waited 1.5 ms more. |
 | A probe's base is 20 to 40 ms old | None was measured. It lets followers trail the log without refusing. |
 | A check uses the first replies after its arrival (rule 23) | Checks that met a pending change: 844; 857; 933 a second before, and 486; 660; 744 after. Rule 22 has a part in that. |
+| A filter of one word precedes the look-ups among the pending changes | With one pending change, the holder's part of a check took 83; 96; 92 ns instead of 141; 174; 153, in a micro-benchmark on a busy machine. |
 | A zone is omitted by average round trips, and the spacing follows the round's duration | [Below](#which-stores-and-how-often) |
 | `CLOCK_BOOTTIME` is read once in 10 ms, or after a step of the wall clock | It had been 57,600 system calls a second on a store at full size. Its CPU time was not measured. |
 
@@ -66,7 +67,7 @@ is a valid floor too, so it is nearly equivalent. The same unit test covers it.
 
 ## Results
 
-Three alternating runs of the traced builds. The candidate switched among the variants below. The vCPUs waited 4, 57 and 87 s for the host in the runs before, and 22, 57 and 77 s in those after.
+Three alternating runs of the traced builds. The candidate lacked the filter, and switched among the variants below. The vCPUs waited 4, 57 and 87 s for the host in the runs before, and 22, 57 and 77 s in those after.
 
 | | Before | After |
 |---|---|---|

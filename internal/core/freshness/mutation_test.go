@@ -23,6 +23,7 @@ var mutants = []mutant{
 	{"rule 1, lease used before its sequence is received", "grant.go", "; h.received >= g.nextLease.sequence {", "; true {"},
 	{"rule 2, pending keys ignored", "query.go", "return candidate.blockedOn == 0", "return true"},
 	{"rule 2, account not a dependency", "pending.go", "range keys {", "range keys[:1] {"},
+	{"rule 2, a release hides its key's later changes", "keyfilter.go", "f.counts[bit] > 0 {", "difference > 0 {"},
 	{"rule 2, changes visible before their release", "pending.go", "if change.Sequence <= released {", "if len(p.queue) == 0 {"},
 	{"rule 3, record read reveals an unreleased entry", "query.go", "blockedOn: sequence}", "blockedOn: 0}"},
 	{"rule 3, write acknowledged before its release", "leader.go", "l.released = max(l.released, limit)", "l.released = max(l.committed, limit)"},

@@ -97,6 +97,8 @@ type pendingChanges[Change any] struct {
 	// queue has the keys of each change, in sequence order.
 	queue []changeKeys
 	byKey changesByKey[Change]
+	// filter has the key of each change, without its subkey.
+	filter keyFilter
 }
 
 func newPendingChanges[Change any](table Table[Change]) pendingChanges[Change] {
@@ -109,7 +111,9 @@ func (p *pendingChanges[Change]) add(change SequencedChange[Change], released ui
 		p.table.Apply(change.Change)
 		return
 	}
-	p.queue = append(p.queue, p.byKey.addChange(p.table, change))
+	keys := p.byKey.addChange(p.table, change)
+	p.queue = append(p.queue, keys)
+	p.filter.update(keys.key, 1)
 }
 
 func (p *pendingChanges[Change]) release(released uint64) {
@@ -120,6 +124,7 @@ func (p *pendingChanges[Change]) release(released uint64) {
 			return
 		}
 		p.table.Apply(oldest.Change)
+		p.filter.update(keys.key, -1)
 		if p.byKey.removeOldest(keys.key); keys.subkey != 0 {
 			p.byKey.removeOldest(keys.subkey)
 		}

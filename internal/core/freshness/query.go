@@ -163,7 +163,7 @@ func (h *Holder[Change]) tryRead(candidate *waiter[Change]) bool {
 		return false
 	}
 	// Rule 2: the result is that at the floor only if no change between the two could alter it.
-	keys := candidate.query.Read()
+	keys := h.changes.filter.selectKeys(candidate.query.Read())
 	candidate.blockedOn = h.changes.byKey.findBlockingSequence(candidate.query, keys, 0, candidate.floor)
 	if candidate.blockedOn != 0 && h.localStore != nil {
 		// Rule 17, with the leader in this process.
