@@ -97,8 +97,8 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
 	}
 	server.Handler = s.chargeRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..".
-		if strings.HasPrefix(request.URL.Path, subrequestPath+"/") {
+		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..". The plain path only saves the routing.
+		if path := request.URL.Path; path == subrequestPath && request.URL.RawPath == "" || strings.HasPrefix(path, subrequestPath+"/") {
 			handleSubrequest(response, request)
 		} else {
 			mux.ServeHTTP(response, request)

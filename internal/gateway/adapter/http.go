@@ -21,6 +21,7 @@ import (
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/transport/httpserver"
 )
 
 const (
@@ -110,7 +111,12 @@ func newArgumentError(format string, args ...any) error {
 // a cached answer outlives a revocation.
 func writeHeader(response http.ResponseWriter, statusCode int) {
 	header := response.Header()
-	header["Cache-Control"] = noStoreValue
+	// The poller sorts and formats the map only if that has a field.
+	if inline, isInline := response.(*httpserver.Response); isInline && len(header) == 0 {
+		inline.AddHeader("Cache-Control", []byte(noStoreValue[0]))
+	} else {
+		header["Cache-Control"] = noStoreValue
+	}
 	switch statusCode {
 	case http.StatusUnauthorized:
 		if header.Get("WWW-Authenticate") == "" {
