@@ -1,13 +1,19 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -15,6 +21,7 @@ import (
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/devtools/dataset"
 	"github.com/tessaly/registry/internal/transport/codec"
+	"github.com/tessaly/registry/internal/transport/grpcserver"
 )
 
 // encodingStream keeps the last message that was sent.
@@ -72,6 +79,39 @@ func TestLargeBatchGivesEachTokenItsOwnResultAndOmitsThoseThatMustWait(t *testin
 		actual[message.GetCheckIds()[position]] = fmt.Sprintf("%s %s %s", result.GetResult(), result.GetAccount(), result.GetScopes())
 	}
 	require.Equal(t, expected, actual)
+}
+
+func TestCheckStreamEndsWithItsRequestOrItsGateway(t *testing.T) {
+	g, server := buildGateway(), grpcserver.New(grpcserver.Options{
+		Credentials: insecure.NewCredentials(), MaxStreams: 8, MaxHeaderBytes: 1 << 10, MaxRequestBytes: 1 << 10,
+		StreamWindow: 1 << 20, ConnectionWindow: 1 << 20, HandshakeTimeout: time.Minute, KeepaliveTimeout: time.Minute,
+	})
+	checkService{gateway: g}.register(server)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	openStream := func() tessalyv1.CheckService_CheckStreamClient {
+		stream, err := tessalyv1.NewCheckServiceClient(connection).CheckStream(t.Context())
+		require.NoError(t, err)
+		return stream
+	}
+
+	earlier, closed := openStream(), openStream()
+	require.NoError(t, closed.CloseSend())
+	_, err = closed.Recv()
+	require.ErrorIs(t, err, io.EOF)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, g.Run(ctx))
+	for _, stream := range []tessalyv1.CheckService_CheckStreamClient{earlier, openStream()} {
+		_, err = stream.Recv()
+		require.Equal(t, status.Convert(errStopping).Message(), status.Convert(err).Message())
+	}
 }
 
 func readCPUTime(b *testing.B) (nanoseconds int64) {

@@ -205,6 +205,10 @@ var mutants = []mutant{
 		replace("gateway/write/authorization.go", " || leader.CreateTime.After(a.monotonicStartTime)", ""),
 	},
 	{
+		"the check of an admin token covers later arrivals", "delay", checker.AdminRevocation,
+		replace("gateway/accesscache.go", "int64(arrival) < e.firstUncoveredArrival.Load()", "0 < e.firstUncoveredArrival.Load()"),
+	},
+	{
 		"a provisional authorization uses any proof", "outdated-gateways", checker.AdminRevocation,
 		replace("gateway/write/provisional.go", "TryAuthenticateSince(sample.instant)", "TryAuthenticateSince(freshness.Instant{})"),
 	},
