@@ -4,12 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"github.com/tessaly/registry/internal/base/prefetch"
-	"os"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -44,7 +39,6 @@ type singleCheck struct {
 	responder CheckResponder
 	// resumeTask is resumeAtResponder. It stays with the pooled value, so that a check allocates no closure.
 	resumeTask func()
-	variant    int
 
 	// attempt is the present step, or nil before the barrier: memory that has waited for a round is no longer in the processor's
 	// cache. It is the check of the token once isAuthorized is true.
@@ -171,23 +165,11 @@ func (s *singleCheck) respondLater(responder CheckResponder) {
 // Resume implements barrier.Waiter.
 func (s *singleCheck) Resume(round barrier.Round) {
 	s.round = round
-	v, t0 := int(uint64(round.EndTime)*0x9e3779b97f4a7c15>>40)%3, expNow()
-	defer expAdd(0, v, t0)
-	if s.variant = v; v > 0 {
-		s.authorizeCaller()
-	}
 	s.responder.Post(s.resumeTask)
 }
 
 func (s *singleCheck) resumeAtResponder() {
-	v, t0 := s.variant, expNow()
-	defer expAdd(1, v, t0)
-	if s.attempt == nil {
-		s.authorizeCaller()
-	} else if v == 2 && s.response != nil {
-		prefetch.Load(prefetch.LocateObject(s.response), prefetch.LocateElements(s.response.Scopes), prefetch.LocateString(s.response.Account))
-	}
-
+	s.authorizeCaller()
 	s.respondOrSubmit()
 }
 
@@ -205,36 +187,4 @@ func (s *singleCheck) respondOrSubmit() {
 			s.respondOrSubmit()
 		})
 	})
-}
-
-var expStart = time.Now()
-var expSums [2][3]struct {
-	ns, n atomic.Int64
-	_     [112]byte
-}
-
-func expNow() time.Duration { return time.Since(expStart) }
-func expAdd(k, v int, t0 time.Duration) {
-	if d := expNow() - t0; d < 30000 {
-		expSums[k][v].ns.Add(int64(d))
-		expSums[k][v].n.Add(1)
-	}
-}
-func init() {
-	go func() {
-		for {
-			time.Sleep(time.Second)
-			o := ""
-			for k, n := range []string{"Resume", "task"} {
-				o += n
-				for v := range 3 {
-					o += fmt.Sprint(" ", expSums[k][v].ns.Load()/max(expSums[k][v].n.Load(), 1))
-				}
-				o += "; "
-			}
-			if expSums[0][0].n.Load() > 1000 {
-				os.WriteFile(fmt.Sprint(os.Getenv("OUT"), "/pf.", os.Getpid()), []byte(o+"\n"), 0o644)
-			}
-		}
-	}()
 }
