@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"github.com/tessaly/registry/internal/base/prefetch"
 	"io"
 	"slices"
 	"sync"
@@ -115,9 +114,7 @@ type checkBatch struct {
 	// callerDownShard is the DownShard of the check of the caller's admin token.
 	callerDownShard *uint32
 	// resumeTask is resumeAtStream. It stays with the pooled value, so that a batch allocates no closure.
-	resumeTask  func()
-	variant     int
-	text, entry prefetch.Range
+	resumeTask func()
 }
 
 var checkBatchPool sync.Pool
@@ -147,14 +144,6 @@ func (b *checkBatch) Resume(round barrier.Round) {
 // resumeAtStream ends the charge, because a step that waits again takes a new one.
 func (b *checkBatch) resumeAtStream() {
 	s := b.stream
-	v, t0 := b.variant, expNow()
-	defer expAdd(0, v, t0)
-	if v > 0 {
-		prefetch.Load(prefetch.LocateObject(s), prefetch.LocateElements(b.request.Tokens), prefetch.LocateElements(b.request.Scopes), b.text)
-	}
-	if v > 1 {
-		prefetch.Load(b.entry)
-	}
 	b.charged.addReferences(-1)
 	if err := s.authorizeBatch(b); err != nil {
 		s.end(err)
@@ -270,15 +259,6 @@ func (s *checkStream) serveBatch(ctx context.Context, batch *checkBatch) (err er
 		// The checks of a caller with a certificate can wait at their shards without the message.
 		return s.authorizeBatch(batch)
 	}
-	batch.variant = expPick()
-	t0 := expNow()
-	if batch.variant > 0 && checkCount > 0 {
-		batch.text = prefetch.LocateString(batch.request.Tokens[0])
-	}
-	if batch.variant > 1 && checkCount > 0 {
-		batch.entry = expWarm(s.gateway, batch.request.Tokens[0])
-	}
-	expAdd(1, batch.variant, t0)
 	if !s.gateway.prober.park(batch.arrival, checkCount, batch) {
 		batch.charged.addReferences(-1)
 		return s.authorizeBatch(batch)

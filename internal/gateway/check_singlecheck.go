@@ -4,14 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"github.com/tessaly/registry/internal/base/prefetch"
-	"github.com/tessaly/registry/internal/core/token"
-	"math/rand/v2"
-	"os"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/freshness"
@@ -46,8 +39,6 @@ type singleCheck struct {
 	responder CheckResponder
 	// resumeTask is resumeAtResponder. It stays with the pooled value, so that a check allocates no closure.
 	resumeTask func()
-	variant    int
-	entry      prefetch.Range
 
 	// attempt is the present step, or nil before the barrier: memory that has waited for a round is no longer in the processor's
 	// cache. It is the check of the token once isAuthorized is true.
@@ -166,12 +157,6 @@ func (s *singleCheck) respondLater(responder CheckResponder) {
 	if s.resumeTask == nil {
 		s.resumeTask = s.resumeAtResponder
 	}
-	s.variant = expPick()
-	t0 := expNow()
-	if s.variant > 1 {
-		s.entry = expWarm(s.caller.gateway, s.tokenString)
-	}
-	expAdd(3, s.variant, t0)
 	if rounds := &s.caller.gateway.prober; rounds.mayUseLease(s.arrival, s.sendTime) || !rounds.park(s.arrival, 1, s) {
 		s.resumeAtResponder()
 	}
@@ -184,14 +169,6 @@ func (s *singleCheck) Resume(round barrier.Round) {
 }
 
 func (s *singleCheck) resumeAtResponder() {
-	v, t0 := s.variant, expNow()
-	defer expAdd(2, v, t0)
-	if v > 0 {
-		prefetch.Load(prefetch.LocateString(s.tokenString), prefetch.LocateString(s.requirement.Scope))
-	}
-	if v > 1 {
-		prefetch.Load(s.entry)
-	}
 	s.authorizeCaller()
 	s.respondOrSubmit()
 }
@@ -210,49 +187,4 @@ func (s *singleCheck) respondOrSubmit() {
 			s.respondOrSubmit()
 		})
 	})
-}
-
-var expStart = time.Now()
-var expSums [4][3]struct {
-	ns, n atomic.Int64
-	_     [112]byte
-}
-
-func expNow() time.Duration { return time.Since(expStart) }
-func expPick() int          { return rand.IntN(3) }
-func expAdd(k, v int, t0 time.Duration) {
-	if d := expNow() - t0; d < 30000 {
-		expSums[k][v].ns.Add(int64(d))
-		expSums[k][v].n.Add(1)
-	}
-}
-func expWarm(g *Gateway, text string) prefetch.Range {
-	id, err := token.Parse(text)
-	if err != nil {
-		return 0
-	}
-	s, _ := g.findShard(id.Slot())
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	r := s.index.Locate(&id)
-	prefetch.Load(r)
-	return r
-}
-func init() {
-	go func() {
-		for {
-			time.Sleep(time.Second)
-			o := ""
-			for k, n := range []string{"stream resume", "stream arrival", "unary resume", "unary arrival"} {
-				o += n
-				for v := range 3 {
-					o += fmt.Sprint(" ", expSums[k][v].ns.Load()/max(expSums[k][v].n.Load(), 1))
-				}
-				o += "; "
-			}
-			if expSums[0][0].n.Load() > 1000 {
-				os.WriteFile(fmt.Sprint(os.Getenv("OUT"), "/pf.", os.Getpid()), []byte(o+"\n"), 0o644)
-			}
-		}
-	}()
 }

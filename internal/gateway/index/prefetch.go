@@ -1,10 +1,6 @@
 package index
 
-import (
-	"github.com/tessaly/registry/internal/base/prefetch"
-	"github.com/tessaly/registry/internal/core/token"
-	"unsafe"
-)
+import "github.com/tessaly/registry/internal/core/token"
 
 // MaxPrefetchCount is the most IDs of one Prefetch. It is about the loads that a processor overlaps.
 const MaxPrefetchCount = 16
@@ -52,13 +48,4 @@ func (s *cellStore) prefetch(reference uint32) uint32 {
 		return 0
 	}
 	return s.get(reference).next
-}
-
-func (x *Index) Locate(id *token.ID) prefetch.Range {
-	_, hash := x.tokens.encodeID(id)
-	p := x.tokens.selectPartition(hash)
-	if p.count == 0 {
-		return 0
-	}
-	return prefetch.LocateElements(unsafe.Slice((*byte)(unsafe.Pointer(p.getEntry(p.computeInitialIndex(hash)))), 96))
 }
