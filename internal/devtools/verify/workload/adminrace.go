@@ -29,6 +29,7 @@ type adminRace struct {
 }
 
 // runAdminRace writes with an admin token on every gateway: as soon as it has its scope, around its revocation, and afterwards.
+// It also sends a check with it at the first and the last of these times.
 func (w *worker) runAdminRace(ctx context.Context) {
 	w.primary = pick(w, w.gateways)
 	parent := w.buildPrivatePrefix("admin") + w.generateValue() + "/"
@@ -38,6 +39,7 @@ func (w *worker) runAdminRace(ctx context.Context) {
 		return
 	}
 	race.writeEverywhere(ctx, 0)
+	race.checkEverywhere(ctx)
 	w.pause(ctx, adminRaceUseTime)
 	race.writeEverywhere(ctx, 2*raceWindow)
 	kind := pick(w, []history.Kind{history.RevokeToken, history.RevokeToken, history.RevokeAccount, history.RevokeAccountTokens, history.RevokePrefix})
@@ -51,6 +53,7 @@ func (w *worker) runAdminRace(ctx context.Context) {
 	}
 	if w.write(ctx, kind, request, 0).Outcome == history.OK {
 		race.writeEverywhere(ctx, 0)
+		race.checkEverywhere(ctx)
 		race.findLastWrite(ctx)
 	}
 }
@@ -59,7 +62,7 @@ func (w *worker) runAdminRace(ctx context.Context) {
 func (r *adminRace) grantScope(ctx context.Context) bool {
 	account, otherScope := r.token.account, "tessaly:write:"+r.prefix+"other/"
 	r.token.secret, r.token.id = client.GenerateToken(account, time.Now().Add(adminTokenLifetime))
-	scopes := "tessaly:write:" + r.prefix + " " + otherScope
+	scopes := "tessaly:check:" + r.prefix + " tessaly:write:" + r.prefix + " " + otherScope
 	commit := func(kind history.Kind, request history.Request) bool {
 		return r.write(ctx, kind, request, 0).Outcome == history.OK
 	}
@@ -85,27 +88,45 @@ func (r *adminRace) writeEverywhere(ctx context.Context, maxDelay time.Duration)
 		delay, protocol := time.Duration(1+r.random.Int64N(int64(maxDelay)+1)), pick(r.worker, []string{"unary", "write_stream"})
 		r.writes.Go(func() {
 			time.Sleep(delay)
-			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+r.token.secret), longTimeout)
-			defer cancel()
-			event := &history.Event{Kind: history.UseAdminToken, Node: destination.name, Protocol: protocol, Request: r.buildSubject(), Start: r.recorder.Now()}
-			operation, sendUnary := buildOperation(history.CreateAccount, history.Request{ID: r.generateRequestID(), Account: r.prefix + r.generateValue()})
-			var err error
-			if protocol == "unary" {
+			r.useToken(ctx, destination, protocol, func(ctx context.Context) (err error) {
+				operation, sendUnary := buildOperation(history.CreateAccount, history.Request{ID: r.generateRequestID(), Account: r.prefix + r.generateValue()})
+				if protocol != "unary" {
+					return sendOnStream(ctx, destination.registry, operation)
+				}
 				_, err = sendUnary(ctx, destination.registry)
-			} else {
-				err = sendOnStream(ctx, destination.registry, operation)
-			}
-			switch reason := apierror.ReasonOf(err); {
-			case err == nil:
-				event.Outcome = history.OK
-			case reason == client.ReasonUnauthenticated || reason == client.ReasonPermissionDenied:
-				event.Outcome, event.Detail = history.Rejected, err.Error()
-			default:
-				event.Outcome, event.Detail = history.Unknown, err.Error()
-			}
-			r.recorder.Add(event)
+				return err
+			})
 		})
 	}
+}
+
+// checkEverywhere starts one check on each gateway. Its token is malformed, so only the admin token needs a proof.
+func (r *adminRace) checkEverywhere(ctx context.Context) {
+	for _, destination := range r.gateways {
+		r.writes.Go(func() {
+			r.useToken(ctx, destination, "check", func(ctx context.Context) error {
+				_, err := destination.checks.Check(ctx, new(tessalyv1.CheckRequest))
+				return err
+			})
+		})
+	}
+}
+
+// useToken records the outcome of send, whose context presents the admin token.
+func (r *adminRace) useToken(ctx context.Context, destination *gateway, protocol string, send func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+r.token.secret), longTimeout)
+	defer cancel()
+	event := &history.Event{Kind: history.UseAdminToken, Node: destination.name, Protocol: protocol, Request: r.buildSubject(), Start: r.recorder.Now()}
+	err := send(ctx)
+	switch reason := apierror.ReasonOf(err); {
+	case err == nil:
+		event.Outcome = history.OK
+	case reason == client.ReasonUnauthenticated || reason == client.ReasonPermissionDenied:
+		event.Outcome, event.Detail = history.Rejected, err.Error()
+	default:
+		event.Outcome, event.Detail = history.Unknown, err.Error()
+	}
+	r.recorder.Add(event)
 }
 
 func (r *adminRace) buildSubject() history.Request {
