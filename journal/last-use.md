@@ -10,7 +10,7 @@
 | A Pebble database beside each replica | Not built. An estimated 5 µs per first use and replica exceeds the budget whenever many tokens are used once. |
 | **A map in memory on each replica's store, with an append-only file** | Chosen |
 
-A check only appends the ID to one of 64 buffers. Every 2 s the gateway passes those through a direct-mapped filter, so that each token is reported once in 3 minutes, and
+A check only appends the ID to one of 64 buffers, [whatever its token](bug-busy-token-filled-its-use-buffer.md). Every 2 s the gateway passes those through a direct-mapped filter, so that each token is reported once in 3 minutes, and
 sends 16 bytes per token to every replica. Looking into the filter during the check was the first plan. It would add a cache miss to each check, whereas a batch overlaps them.
 
 `BenchmarkUse` takes 200 ns per use on a busy machine, with a fifth of them first uses that three tables insert.
