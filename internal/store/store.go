@@ -287,18 +287,19 @@ func (s *Store) WaitForStop() error {
 func (s *Store) runMaintenance() error {
 	ticker := time.NewTicker(min(maintenanceInterval, s.options.FlushInterval))
 	defer ticker.Stop()
-	for lastFlushTime := s.options.Clock.Monotonic(); ; {
+	schedule := flushSchedule{interval: s.options.FlushInterval, pollTime: s.options.Clock.Monotonic()}
+	for schedule.flushTime = schedule.pollTime; ; {
 		select {
 		case <-s.running.Done():
 			return errStopped
 		case <-ticker.C:
 		}
 		now := s.options.Clock.Monotonic()
-		if now-lastFlushTime >= s.options.FlushInterval {
+		if schedule.isDue(now, s.db.CountFlushes()) {
 			if err := s.db.Flush(); err != nil {
 				return err
 			}
-			lastFlushTime = now
+			schedule.flushTime, schedule.flushCount = now, s.db.CountFlushes()
 		}
 		s.advanceTruncationLimits()
 		s.trackVault(s.options.Clock.Monotonic())

@@ -35,6 +35,7 @@ type Pacer struct {
 	vfs.FS
 	memTableBytes   int64
 	suspensionCount atomic.Int32
+	flushCount      atomic.Int64
 	// lacksWriteback is set if the file system can only sync a whole file, which is too slow for small parts.
 	lacksWriteback atomic.Bool
 
@@ -70,6 +71,7 @@ func chainCallbacks[Info any](first, second func(Info)) func(Info) {
 }
 
 func (p *Pacer) beginFlush(info pebble.FlushInfo) {
+	p.flushCount.Add(1)
 	p.committedBytes.Store(0)
 	p.isFlushing.Store(true)
 	p.isBehind.Store(int64(info.InputBytes) > p.memTableBytes)
@@ -78,6 +80,9 @@ func (p *Pacer) beginFlush(info pebble.FlushInfo) {
 	p.startTime = time.Now()
 	p.nextTime = p.startTime
 }
+
+// CountFlushes returns the number of flushes that have begun.
+func (p *Pacer) CountFlushes() int64 { return p.flushCount.Load() }
 
 // RecordCommit reports a batch of byteCount that enters the memtable.
 func (p *Pacer) RecordCommit(byteCount int) { p.committedBytes.Add(int64(byteCount)) }

@@ -140,6 +140,9 @@ func (db *DB) Flush() error {
 	}
 }
 
+// CountFlushes returns the number of flushes that have begun.
+func (db *DB) CountFlushes() int64 { return db.flushPacer.CountFlushes() }
+
 // ReadAppliedState returns the shard's newest AppliedState, or an error that wraps ErrShardNotFound.
 func (db *DB) ReadAppliedState(shard uint32) (*storepb.AppliedState, error) {
 	view, err := db.NewView(shard)
