@@ -111,7 +111,7 @@ func (c *Controller) adjustRates(scheduler totals, wereChecksDelayed, isOverload
 	writes := totals{count: c.writeCount.Load(), sum: time.Duration(c.writeNanoseconds.Load())}
 	slowdown := Slowdown{Writes: c.writes.addSample(writes, isIdle), Scheduler: c.scheduler.addSample(scheduler, isIdle)}
 	windowDuration := c.computeWindowDuration(writes.count)
-	c.disk.addSample(isIdle, &c.writes)
+	c.disk.addSample(isIdle, &c.writes, c.scheduler.lastMean)
 	for _, pacer := range c.pacers {
 		pacer.adjustRate(slowdown, windowDuration, wereChecksDelayed, isOverloaded)
 	}
@@ -147,6 +147,7 @@ func sumLatencies(histogram *metrics.Float64Histogram) (result totals) {
 type signal struct {
 	slack    time.Duration
 	previous totals
+	lastMean time.Duration
 	// idleMeans holds the newest samples that no background work overlapped, oldest first.
 	idleMeans []time.Duration
 }
@@ -159,7 +160,7 @@ func (s *signal) addSample(current totals, isIdle bool) (slowdown float64) {
 		return 0
 	}
 	mean := (current.sum - s.previous.sum) / time.Duration(count)
-	if s.previous = current; isIdle {
+	if s.previous, s.lastMean = current, mean; isIdle {
 		s.idleMeans = append(s.idleMeans[max(len(s.idleMeans)+1-maxBaselineSamples, 0):], mean)
 	}
 	if isIdle || len(s.idleMeans) == 0 {

@@ -10,6 +10,10 @@ import (
 const (
 	// A frame may take its own baseline plus the baseline of the writes over toleratedSyncDivisor.
 	toleratedSyncDivisor = 2
+	// It may take schedulerFactor times the recent peak of the mean wait for a processor on top. That is no queue in the disk, and
+	// a store that is short of CPU time must keep its minimum rate. The peak loses a peakDecayDivisor-th per sample.
+	schedulerFactor  = 8
+	peakDecayDivisor = 10
 	// syncHorizon is the total duration of the frames that make up most of the recent latency. Each counts for
 	// minSyncWeight more than its duration, so that the latency also falls quickly.
 	syncHorizon   = 30 * time.Millisecond
@@ -23,8 +27,9 @@ type diskSignal struct {
 	recentLatency atomic.Int64
 	// toleratedLatency is zero until the baselines are known.
 	toleratedLatency atomic.Int64
-	// history belongs to the caller of addSample.
-	history signal
+	// The remaining fields belong to the caller of addSample.
+	history       signal
+	schedulerPeak time.Duration
 }
 
 // RecordSync reports the time that a frame of the Raft log took to become durable. Calls must not overlap.
@@ -35,10 +40,11 @@ func (c *Controller) RecordSync(latency time.Duration) {
 	c.disk.recentLatency.Store(recent + int64(weight*float64(int64(latency)-recent)))
 }
 
-func (d *diskSignal) addSample(isIdle bool, writes *signal) {
+func (d *diskSignal) addSample(isIdle bool, writes *signal, schedulerLatency time.Duration) {
 	d.history.addSample(totals{count: d.count.Load(), sum: time.Duration(d.nanoseconds.Load())}, isIdle)
+	d.schedulerPeak = max(d.schedulerPeak-d.schedulerPeak/peakDecayDivisor, schedulerLatency)
 	if !isIdle && len(d.history.idleMeans) > 0 && len(writes.idleMeans) > 0 {
-		d.toleratedLatency.Store(int64(d.history.computeBaseline() + writes.computeBaseline()/toleratedSyncDivisor))
+		d.toleratedLatency.Store(int64(d.history.computeBaseline() + writes.computeBaseline()/toleratedSyncDivisor + schedulerFactor*d.schedulerPeak))
 	}
 }
 

@@ -66,3 +66,13 @@ func TestFramesWithoutABaselineKeepTheWindow(t *testing.T) {
 	s.run(time.Second, testMinRate/2, func(float64) { s.recordSyncs(minEventCount, time.Second) })
 	require.EqualValues(t, 1, s.controller.disk.computeWindowShare())
 }
+
+func TestFramesThatWaitForAProcessorKeepTheWindow(t *testing.T) {
+	const schedulerLatency = 5 * time.Millisecond
+	s := newDiskSimulation()
+	s.run(sampleInterval, testMinRate/2, func(float64) {
+		s.scheduler = totals{count: minEventCount, sum: minEventCount * schedulerLatency}
+		s.recordSyncs(100, 4*schedulerLatency)
+	})
+	require.EqualValues(t, 1, s.controller.disk.computeWindowShare())
+}
