@@ -55,8 +55,7 @@ type Connection struct {
 	attached       *nonblocking.Connection
 	fileDescriptor int
 	// runner has resumed the reader last.
-	runner      *runner
-	runnerIndex int
+	runner *runner
 	// byteCount is the input of the present turn.
 	byteCount  int
 	age        inputAge
@@ -70,7 +69,6 @@ type Connection struct {
 	writerCount                       int
 
 	localAddress, remoteAddress net.Addr
-	x                           xState
 }
 
 // NewConnection wraps socket, which must not be used otherwise.
@@ -129,14 +127,10 @@ func (c *Connection) Pause() bool {
 
 // claimReader begins a turn, and returns true if claimant must call resume.
 func (c *Connection) claimReader(claimant *runner, next turn, hasEnded bool) bool {
-	if !X.SkipsPrefetch {
-		prefetch.Load(prefetch.LocateObject(c))
-	}
+	prefetch.Load(prefetch.LocateObject(c))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !X.SkipsPrefetch {
-		c.workingSet.load(next.hasInput)
-	}
+	c.workingSet.load(next.hasInput)
 	if next.hasInput {
 		c.mayHaveInput, c.hasEnded, c.byteCount = true, c.hasEnded || hasEnded, 0
 		c.age.beginTurn(next.readyTime)
@@ -144,7 +138,7 @@ func (c *Connection) claimReader(claimant *runner, next turn, hasEnded bool) boo
 	if !c.isPaused {
 		return false
 	}
-	c.isPaused, c.runner, c.runnerIndex = false, claimant, claimant.index
+	c.isPaused, c.runner = false, claimant
 	claimant.current.Store(c)
 	return true
 }
@@ -185,7 +179,6 @@ func (c *Connection) SuggestDetach() (hasDetached bool) {
 		_ = unix.Close(duplicate)
 		return false
 	}
-	xEnable(duplicate)
 	_ = c.attached.Close()
 	c.attached, c.fileDescriptor, c.mayHaveInput, c.age = nil, duplicate, true, inputAge{readyTime: ReadClock()}
 	return true
@@ -250,7 +243,7 @@ func (c *Connection) readDetached(buffer []byte) (int, error) {
 		c.mayHaveInput = false
 		return 0, ErrNoInput
 	}
-	count, err := c.xRead(buffer)
+	count, err := nonblocking.Receive(uintptr(c.fileDescriptor), buffer)
 	c.mayHaveInput, c.byteCount = count == len(buffer) || count > 0 && c.hasEnded, c.byteCount+count
 	c.age.countRead(count, !c.mayHaveInput)
 	switch {
@@ -298,9 +291,7 @@ func (c *Connection) TryWrite(data []byte) (int, error) {
 }
 
 func (c *Connection) writeDetached(data []byte) (int, error) {
-	xs := xNow()
 	count, err := nonblocking.Send(uintptr(c.fileDescriptor), data)
-	c.xWritten(xs)
 	if err != nil && !errors.Is(err, unix.EAGAIN) {
 		return 0, os.NewSyscallError("write", err)
 	}

@@ -2,7 +2,7 @@
 //
 // The runtime's poller wakes a thread for most messages, makes a read that finds nothing after each, and leaves
 // a stack per connection for the garbage collector to scan. Here ready connections wait in a queue for their turn, and
-// another runner starts only when that queue grows old. journal/event-loops.md has the measurements.
+// another runner starts only when that queue grows long or old. journal/event-loops.md has the measurements.
 //
 // A Connection is attached to the runtime's poller, where it behaves like any net.Conn, or detached from it.
 // A detached one attaches itself before any operation waits, so a slow peer never delays the other connections.
@@ -50,13 +50,10 @@ type Poller struct {
 	queue turnQueue
 	// runnerCount includes the waiting and the yielding runners. It falls to zero only after Close.
 	runnerCount, yieldingCount int
-	// lingering runners wait in the kernel for a request.
-	lingering []*runner
-	// pendingWakeUp and pendingEventWakeUp are performed by unlock.
-	pendingWakeUp      *runner
-	pendingEventWakeUp bool
 	// idleRunners have no goroutine.
 	idleRunners []*runner
+	// unstarted is the runner that unlock will start.
+	unstarted *runner
 	// processorCount is a recent value of GOMAXPROCS.
 	processorCount int
 	// isRunnerRequested is true from a call of requestRunner until the runner has arrived.
@@ -103,7 +100,7 @@ func New(start func(func())) (*Poller, error) {
 	p := &Poller{start: start, events: events, processorCount: runtime.GOMAXPROCS(0), meanWaitTime: maxCountedWaitTime}
 	p.stallTimer = nonblocking.NewTimer(p.checkForStall)
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	p.startRunner()
 	return p, nil
 }
@@ -134,9 +131,6 @@ func (p *Poller) IsBusy() bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if X.Busy != 0 {
-		return X.Busy > 0
-	}
 	return p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
 }
 
@@ -164,16 +158,19 @@ func (p *Poller) removeConnection(fileDescriptor int) {
 }
 
 // queueTasks gives a paused connection a turn for its tasks.
-func (p *Poller) queueTasks(fileDescriptor, runnerIndex int) {
+func (p *Poller) queueTasks(fileDescriptor int) {
 	now := ReadClock()
 	p.mutex.Lock()
 	defer p.unlock()
-	if !X.HasAffinity {
-		runnerIndex = 0
+	if p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: now}); p.isQueueLong() {
+		p.requestRunner(p.processorCount)
+	} else {
+		p.requestRunnerIfIdle()
 	}
-	p.queue.addTasks(turn{fileDescriptor: fileDescriptor, readyTime: now}, runnerIndex)
-	p.requestRunnerIfIdle()
 }
+
+// isQueueLong requires the mutex.
+func (p *Poller) isQueueLong() bool { return p.queue.length > maxTurnsPerRunner*p.runnerCount }
 
 // requeueInput gives a connection that has not read all of its input another turn.
 func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
@@ -186,63 +183,61 @@ func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
 // queueInput requires the mutex. An event that was collected before its file descriptor was reused reaches the wrong
 // connection, and only causes reads that find nothing.
 func (p *Poller) queueInput(ready event, now time.Duration) {
-	slot := &p.slots[ready.fileDescriptor]
+	slot, class := &p.slots[ready.fileDescriptor], priorityInput
 	if slot.hasEnded = slot.hasEnded || ready.hasEnded; slot.isQueued {
 		return
 	}
-	slot.isQueued = true
-	p.queue.addInput(turn{fileDescriptor: ready.fileDescriptor, readyTime: now, hasInput: true}, slot.isUrgent)
+	if slot.isQueued = true; slot.isUrgent {
+		class = priorityUrgent
+	}
+	p.queue.add(class, turn{fileDescriptor: ready.fileDescriptor, readyTime: now, hasInput: true})
 }
 
 // requestRunnerIfIdle requires the mutex. A runner that is not waiting looks at the queue before it does.
 func (p *Poller) requestRunnerIfIdle() {
-	if p.runnerCount-len(p.lingering) == 1 && p.isWaiting.Load() {
+	if p.runnerCount == 1 && p.isWaiting.Load() {
 		p.requestRunner(1)
 	}
 }
 
-// requestRunner wakes the waiting runner, or starts one if there are fewer than maxCount. It requires the mutex.
+// requestRunner wakes the waiting runner, or starts one if there are fewer than maxCount. It has the requirements of startRunner.
 func (p *Poller) requestRunner(maxCount int) {
 	switch {
 	case p.isRunnerRequested || p.isClosing:
 	case p.isWaiting.Load():
-		p.isRunnerRequested, p.pendingEventWakeUp = true, true
-	case len(p.lingering) > 0:
-		last := len(p.lingering) - 1
-		p.pendingWakeUp, p.lingering, p.isRunnerRequested = p.lingering[last], p.lingering[:last], true
-		p.pendingWakeUp.wakeUp.Store(1)
+		p.isRunnerRequested = true
+		p.events.wake()
 	case p.runnerCount < maxCount:
 		p.startRunner()
 	}
 }
 
-// unlock releases the mutex, and then makes the system calls of requestRunner.
-func (p *Poller) unlock() {
-	woken, wakesEvents := p.pendingWakeUp, p.pendingEventWakeUp
-	if woken != nil || wakesEvents {
-		p.pendingWakeUp, p.pendingEventWakeUp = nil, false
-	}
-	p.mutex.Unlock()
-	if woken != nil {
-		wakeFutex(&woken.wakeUp)
-	}
-	if wakesEvents {
-		p.events.wake()
-	}
-}
-
-// startRunner requires the mutex.
+// startRunner requires the mutex, which unlock must then release.
 func (p *Poller) startRunner() {
 	var started *runner
 	if last := len(p.idleRunners) - 1; last >= 0 {
 		started, p.idleRunners = p.idleRunners[last], p.idleRunners[:last]
 	} else {
 		started = newRunner(p)
-		started.index = p.runnerCount
 	}
 	p.runnerCount++
 	p.isRunnerRequested, started.isNew = true, true
+	p.unstarted = started
+}
+
+// unlock releases the mutex after a possible call of startRunner. Waking a thread takes longer than the other runners spin for the mutex.
+func (p *Poller) unlock() {
+	started := p.unstarted
+	if started == nil {
+		p.mutex.Unlock()
+		return
+	}
+	p.unstarted = nil
+	p.mutex.Unlock()
 	p.start(started.run)
+	// The scheduler reserves the goroutine that was woken last for the present processor, which a runner does not give up. An idle
+	// processor takes that goroutine only after a sleep, and any other at once.
+	go func() {}()
 }
 
 // removeRunner requires the mutex.
@@ -266,7 +261,7 @@ func (p *Poller) observeProgress(now time.Duration) {
 		p.scheduleStallCheck(now)
 	}
 	if now-p.processorCountTime > processorCountInterval {
-		p.processorCount, p.processorCountTime = runtime.GOMAXPROCS(0)-X.ExtraProcessors, now
+		p.processorCount, p.processorCountTime = runtime.GOMAXPROCS(0), now
 	}
 }
 

@@ -12,7 +12,7 @@ func TestQueueOrdersByPriorityAndThenByArrival(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue turnQueue
 		var expected [priorityCount][]turn
-		for now := range time.Duration(300) {
+		for now := time.Duration(0); now < 30*maxTaskDelay; now += maxTaskDelay / 10 {
 			if class := priority(rapid.IntRange(0, int(priorityCount)).Draw(t, "priority")); class < priorityCount {
 				queue.add(class, turn{readyTime: now})
 				expected[class] = append(expected[class], turn{readyTime: now})
@@ -25,9 +25,13 @@ func TestQueueOrdersByPriorityAndThenByArrival(t *testing.T) {
 				}
 			}
 			require.Equal(t, expectedAge, queue.getAge(now))
-			for class, turns := range expected {
-				if len(turns) > 0 {
-					require.Equal(t, turns[0], queue.take())
+			order := []priority{priorityUrgent, priorityInput, priorityTasks}
+			if tasks := expected[priorityTasks]; len(tasks) > 0 && now-tasks[0].readyTime >= maxTaskDelay {
+				order = []priority{priorityUrgent, priorityTasks}
+			}
+			for _, class := range order {
+				if turns := expected[class]; len(turns) > 0 {
+					require.Equal(t, turns[0], queue.take(now))
 					expected[class] = turns[1:]
 					break
 				}

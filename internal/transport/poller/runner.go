@@ -1,9 +1,7 @@
 package poller
 
 import (
-	"cmp"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +11,8 @@ import (
 const (
 	// maxQueueAge is the wait for a turn from which another runner is requested. A larger one saves thread wake-ups.
 	maxQueueAge = 100 * time.Microsecond
+	// maxTurnsPerRunner is the queue's length from which another runner is requested at once. That many short turns take maxQueueAge.
+	maxTurnsPerRunner = 6
 	// collectInterval bounds the time for which a queue that is not empty hides urgent input.
 	collectInterval = 50 * time.Microsecond
 
@@ -35,8 +35,6 @@ const (
 // runner takes turns from the queue. One goroutine at a time owns it.
 type runner struct {
 	poller *Poller
-	index  int
-	wakeUp atomic.Uint32
 	// current is the connection whose reader the owner is running. Whoever clears it becomes the owner.
 	current atomic.Pointer[Connection]
 	// run is serveTurns, allocated once.
@@ -64,13 +62,11 @@ func (r *runner) serveTurns() {
 		if !isRunning {
 			return
 		}
-		startTime := ReadClock()
 		if connection := state.connection; connection != nil && connection.claimReader(r, next, state.hasEnded) {
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
 			}
-			r.countTurn(startTime, next, state)
 		}
 	}
 }
@@ -91,28 +87,22 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 		}
 		now = r.yield(now)
 	}
-	if p.queue.length > 0 && now-p.collectTime > cmp.Or(X.CollectInterval, collectInterval) && !p.isWaiting.Load() {
+	if p.queue.length > 0 && now-p.collectTime > collectInterval && !p.isWaiting.Load() {
 		r.collectEvents(now)
 	}
-	for isNeeded := true; p.queue.length == 0 && !p.isClosing; {
-		if !p.isWaiting.Load() {
-			now = r.waitForEvents(now)
-		} else if !isNeeded || X.Linger == 0 || X.MaxLingering > 0 && len(p.lingering) >= X.MaxLingering {
-			break
-		} else {
-			now, isNeeded = r.linger(now)
-		}
+	for p.queue.length == 0 && !p.isWaiting.Load() && !p.isClosing {
+		now = r.waitForEvents(now)
 	}
 	if p.queue.length == 0 {
 		p.removeRunner(r)
 		return slot{}, turn{}, false
 	}
 	p.observeProgress(now)
-	next = p.queue.take(r.index, now)
+	next = p.queue.take(now)
 	state = p.slots[next.fileDescriptor]
 	p.slots[next.fileDescriptor].isQueued = state.isQueued && !next.hasInput
-	if p.queue.getAge(now) > maxQueueAge || X.TurnsPerRunner > 0 && p.queue.length > X.TurnsPerRunner*(p.runnerCount-len(p.lingering)) {
-		p.requestRunner(cmp.Or(X.MaxRunners, p.processorCount))
+	if p.isQueueLong() || p.queue.getAge(now) > maxQueueAge {
+		p.requestRunner(p.processorCount)
 	}
 	return state, next, true
 }
@@ -120,7 +110,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 // yield releases the poller's mutex meanwhile, and returns the time.
 func (r *runner) yield(now time.Duration) time.Duration {
 	p := r.poller
-	if isSaturated := !X.SkipsYield && p.runnerCount-len(p.lingering) >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
+	if isSaturated := p.runnerCount >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
 		p.yieldingCount++
 		p.mutex.Unlock()
 		if r.hasLeftRuntimePoller = isSaturated; isSaturated {
@@ -134,29 +124,6 @@ func (r *runner) yield(now time.Duration) time.Duration {
 	}
 	r.busyTime = now
 	return now
-}
-
-// linger waits for a request without leaving the thread. It releases the poller's mutex meanwhile.
-func (r *runner) linger(startTime time.Duration) (now time.Duration, isRequested bool) {
-	p := r.poller
-	r.wakeUp.Store(0)
-	p.lingering = append(p.lingering, r)
-	p.mutex.Unlock()
-	if startTime-r.scheduleTime > rescheduleInterval && X.Linger != 4 {
-		runtime.Gosched()
-		r.scheduleTime = startTime
-	}
-	waitOnFutex(&r.wakeUp, cmp.Or(X.LingerTime, 2*time.Millisecond))
-	now = ReadClock()
-	p.mutex.Lock()
-	if isRequested = r.wakeUp.Load() != 0; isRequested {
-		p.isRunnerRequested = false
-	} else {
-		index := slices.Index(p.lingering, r)
-		p.lingering = slices.Delete(p.lingering, index, index+1)
-	}
-	r.busyTime = now
-	return now, isRequested
 }
 
 // collectEvents releases the poller's mutex meanwhile.
