@@ -52,6 +52,8 @@ type Poller struct {
 	runnerCount, yieldingCount int
 	// idleRunners have no goroutine.
 	idleRunners []*runner
+	// unstarted is the runner that unlock will start.
+	unstarted *runner
 	// processorCount is a recent value of GOMAXPROCS.
 	processorCount int
 	// isRunnerRequested is true from a call of requestRunner until the runner has arrived.
@@ -98,7 +100,7 @@ func New(start func(func())) (*Poller, error) {
 	p := &Poller{start: start, events: events, processorCount: runtime.GOMAXPROCS(0), meanWaitTime: maxCountedWaitTime}
 	p.stallTimer = nonblocking.NewTimer(p.checkForStall)
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	p.startRunner()
 	return p, nil
 }
@@ -159,8 +161,8 @@ func (p *Poller) removeConnection(fileDescriptor int) {
 func (p *Poller) queueTasks(fileDescriptor int) {
 	now := ReadClock()
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: now}); X.Kick != 2 && p.isQueueLong() {
+	defer p.unlock()
+	if p.queue.add(priorityTasks, turn{fileDescriptor: fileDescriptor, readyTime: now}); p.isQueueLong() {
 		p.requestRunner(p.processorCount)
 	} else {
 		p.requestRunnerIfIdle()
@@ -173,7 +175,7 @@ func (p *Poller) isQueueLong() bool { return p.queue.length > maxTurnsPerRunner*
 // requeueInput gives a connection that has not read all of its input another turn.
 func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	p.queueInput(event{fileDescriptor: fileDescriptor}, now)
 	p.requestRunnerIfIdle()
 }
@@ -198,11 +200,9 @@ func (p *Poller) requestRunnerIfIdle() {
 	}
 }
 
-// requestRunner wakes the waiting runner, or starts one if there are fewer than maxCount. It requires the mutex.
+// requestRunner wakes the waiting runner, or starts one if there are fewer than maxCount. It has the requirements of startRunner.
 func (p *Poller) requestRunner(maxCount int) {
 	switch {
-	case X.Many && p.isRunnerRequested && !p.isClosing && p.isQueueLong() && p.runnerCount < maxCount:
-		p.startRunner()
 	case p.isRunnerRequested || p.isClosing:
 	case p.isWaiting.Load():
 		p.isRunnerRequested = true
@@ -212,22 +212,32 @@ func (p *Poller) requestRunner(maxCount int) {
 	}
 }
 
-// startRunner requires the mutex.
+// startRunner requires the mutex, which unlock must then release.
 func (p *Poller) startRunner() {
 	var started *runner
 	if last := len(p.idleRunners) - 1; last >= 0 {
 		started, p.idleRunners = p.idleRunners[last], p.idleRunners[:last]
 	} else {
 		started = newRunner(p)
-		started.index = p.runnerCount
 	}
 	p.runnerCount++
 	p.isRunnerRequested, started.isNew = true, true
-	started.requestTime = ReadClock()
-	p.start(started.run)
-	if X.Kick == 1 {
-		go doNothing()
+	p.unstarted = started
+}
+
+// unlock releases the mutex after a possible call of startRunner. Waking a thread takes longer than the other runners spin for the mutex.
+func (p *Poller) unlock() {
+	started := p.unstarted
+	if started == nil {
+		p.mutex.Unlock()
+		return
 	}
+	p.unstarted = nil
+	p.mutex.Unlock()
+	p.start(started.run)
+	// The scheduler reserves the goroutine that was woken last for the present processor, which a runner does not give up. An idle
+	// processor takes that goroutine only after a sleep, and any other at once.
+	go func() {}()
 }
 
 // removeRunner requires the mutex.
@@ -272,7 +282,7 @@ func (p *Poller) cancelStallCheck() {
 // checkForStall repeats until the poller is idle, which then costs nothing.
 func (p *Poller) checkForStall() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer p.unlock()
 	now, isWaiting := ReadClock(), p.isWaiting.Load()
 	if now-p.turnTime >= stallTimeout && p.yieldingCount == 0 && (!isWaiting || p.queue.length > 0) {
 		p.requestRunner(maxRunnersPerProcessor * p.processorCount)
