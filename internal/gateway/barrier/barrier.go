@@ -192,7 +192,6 @@ func resumeAll(waiters []parkedWaiter, sender Sender) {
 	}
 	now := sender.ReadTime()
 	for _, parked := range waiters {
-		poller.XRoundAge.Store(int64(now - parked.sendTime))
 		parked.waiter.Resume(Round{SendTime: parked.sendTime, EndTime: now})
 	}
 }

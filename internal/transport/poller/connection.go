@@ -69,7 +69,6 @@ type Connection struct {
 	writerCount                       int
 
 	localAddress, remoteAddress net.Addr
-	x                           xState
 }
 
 // NewConnection wraps socket, which must not be used otherwise.
@@ -180,7 +179,6 @@ func (c *Connection) SuggestDetach() (hasDetached bool) {
 		_ = unix.Close(duplicate)
 		return false
 	}
-	xEnable(duplicate)
 	_ = c.attached.Close()
 	c.attached, c.fileDescriptor, c.mayHaveInput, c.age = nil, duplicate, true, inputAge{readyTime: ReadClock()}
 	return true
@@ -245,7 +243,7 @@ func (c *Connection) readDetached(buffer []byte) (int, error) {
 		c.mayHaveInput = false
 		return 0, ErrNoInput
 	}
-	count, err := c.xRead(buffer)
+	count, err := nonblocking.Receive(uintptr(c.fileDescriptor), buffer)
 	c.mayHaveInput, c.byteCount = count == len(buffer) || count > 0 && c.hasEnded, c.byteCount+count
 	c.age.countRead(count, !c.mayHaveInput)
 	switch {
@@ -293,9 +291,7 @@ func (c *Connection) TryWrite(data []byte) (int, error) {
 }
 
 func (c *Connection) writeDetached(data []byte) (int, error) {
-	xs := xNow()
 	count, err := nonblocking.Send(uintptr(c.fileDescriptor), data)
-	c.xWritten(xs)
 	if err != nil && !errors.Is(err, unix.EAGAIN) {
 		return 0, os.NewSyscallError("write", err)
 	}

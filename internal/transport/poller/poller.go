@@ -9,7 +9,6 @@
 package poller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -132,7 +131,7 @@ func (p *Poller) IsBusy() bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return X.Busy || p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
+	return p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
 }
 
 // addConnection reports whether events of fileDescriptor will reach connection.
@@ -171,9 +170,7 @@ func (p *Poller) queueTasks(fileDescriptor int) {
 }
 
 // isQueueLong requires the mutex.
-func (p *Poller) isQueueLong() bool {
-	return p.queue.length > cmp.Or(X.Turns, maxTurnsPerRunner)*p.runnerCount
-}
+func (p *Poller) isQueueLong() bool { return p.queue.length > maxTurnsPerRunner*p.runnerCount }
 
 // requeueInput gives a connection that has not read all of its input another turn.
 func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
@@ -222,7 +219,6 @@ func (p *Poller) startRunner() {
 		started, p.idleRunners = p.idleRunners[last], p.idleRunners[:last]
 	} else {
 		started = newRunner(p)
-		started.index = p.runnerCount
 	}
 	p.runnerCount++
 	p.isRunnerRequested, started.isNew = true, true
@@ -238,11 +234,7 @@ func (p *Poller) unlock() {
 	}
 	p.unstarted = nil
 	p.mutex.Unlock()
-	started.requestTime = ReadClock()
 	p.start(started.run)
-	if X.Kick == 1 {
-		return
-	}
 	// The scheduler reserves the goroutine that was woken last for the present processor, which a runner does not give up. An idle
 	// processor takes that goroutine only after a sleep, and any other at once.
 	go func() {}()

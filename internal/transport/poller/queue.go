@@ -52,7 +52,7 @@ func (q *turnQueue) add(class priority, added turn) {
 func (q *turnQueue) take(now time.Duration) turn {
 	ring := &q.rings[priorityUrgent]
 	if ring.length == 0 {
-		if ring = &q.rings[priorityInput]; ring.length == 0 || q.rings[priorityTasks].getAge(now) >= maxTaskDelay || q.rings[priorityTasks].length > 0 && X.Order == 1 {
+		if ring = &q.rings[priorityInput]; ring.length == 0 || q.rings[priorityTasks].getAge(now) >= maxTaskDelay {
 			ring = &q.rings[priorityTasks]
 		}
 	}

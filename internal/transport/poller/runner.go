@@ -34,9 +34,7 @@ const (
 
 // runner takes turns from the queue. One goroutine at a time owns it.
 type runner struct {
-	poller      *Poller
-	index       int
-	requestTime time.Duration
+	poller *Poller
 	// current is the connection whose reader the owner is running. Whoever clears it becomes the owner.
 	current atomic.Pointer[Connection]
 	// run is serveTurns, allocated once.
@@ -64,13 +62,11 @@ func (r *runner) serveTurns() {
 		if !isRunning {
 			return
 		}
-		startTime := ReadClock()
 		if connection := state.connection; connection != nil && connection.claimReader(r, next, state.hasEnded) {
 			connection.resume()
 			if !r.current.CompareAndSwap(connection, nil) {
 				return
 			}
-			r.countTurn(startTime, next, state)
 		}
 	}
 }
@@ -82,8 +78,6 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	p.mutex.Lock()
 	defer p.unlock()
 	if r.isNew {
-		StartTime.Add(int64(now - r.requestTime))
-		StartCount.Add(1)
 		r.isNew, r.busyTime, p.isRunnerRequested = false, now, false
 	} else if now-r.busyTime > yieldInterval {
 		if p.runnerCount > p.processorCount {
@@ -107,7 +101,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 	next = p.queue.take(now)
 	state = p.slots[next.fileDescriptor]
 	p.slots[next.fileDescriptor].isQueued = state.isQueued && !next.hasInput
-	if p.isQueueLong() || p.queue.getAge(now) > max(X.Age, maxQueueAge) {
+	if p.isQueueLong() || p.queue.getAge(now) > maxQueueAge {
 		p.requestRunner(p.processorCount)
 	}
 	return state, next, true

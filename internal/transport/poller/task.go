@@ -48,7 +48,6 @@ func (c *Connection) Post(owner TaskOwner, task func()) {
 		return
 	}
 	isFirst := c.tasks.isEmpty()
-	c.xPost()
 	c.hasTasks.Store(true)
 	if c.tasks.add(postedTask{owner, task}); c.isPaused && isFirst {
 		c.poller.queueTasks(c.fileDescriptor)
@@ -77,7 +76,6 @@ func (c *Connection) takeTask() postedTask {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	taken := c.tasks.take()
-	c.xTask()
 	c.hasTasks.Store(!c.tasks.isEmpty())
 	return taken
 }
