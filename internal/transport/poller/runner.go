@@ -10,9 +10,9 @@ import (
 
 const (
 	// maxQueueAge is the wait for a turn from which another runner is requested. A larger one saves thread wake-ups.
-	maxQueueAge = 100 * time.Microsecond
+	maxQueueAge = 200 * time.Microsecond
 	// maxTurnsPerRunner is the queue's length from which another runner is requested at once. That many short turns take maxQueueAge.
-	maxTurnsPerRunner = 6
+	maxTurnsPerRunner = 12
 	// collectInterval bounds the time for which a queue that is not empty hides urgent input.
 	collectInterval = 50 * time.Microsecond
 
