@@ -50,6 +50,8 @@ from within the receiver's `read`. That was 1.5% of a store's CPU and 2.9% of a 
 Now the client's first record names its process, and the server sends on the same connection. The process with the higher ID waits 100 ms for the other's, so that they seldom both connect. An earlier release drops that record, so
 no format level is needed. The servers' segments without data fell from 45,700 to 21,700 a second, and all their segments from 190,500 to 169,000 (`ss -ti`, one run each). A lost connection now ends the streams of both directions.
 
+On separate machines the gain is smaller. In a later run with other changes too, that function had 2.1% of a gateway's CPU and still 1.6% of a store's. The likely reason is that Linux acknowledges an append of several segments at once.
+
 **A round without a revocation starts upon the last release,** but after 3 to 6 ms. A fixed 6 ms saved 13% of the rounds in one run, but would slow a closed loop whose commits take 3 ms. Waiting for the release needs no estimate of
 the round trip, and the round shares its frames with that release's replies. Three runs each, on an otherwise idle machine whose host was busy during the first:
 
