@@ -11,6 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/store/statedb"
 	"github.com/tessaly/registry/internal/topology"
 )
 
@@ -95,6 +96,18 @@ func (s *Store) runReclamation() {
 		}
 		if err != nil && s.running.Err() == nil {
 			s.options.Logger.Error("space of deleted documents was not reclaimed", "error", err)
+		}
+	}
+}
+
+// runIdleCompactions has its own goroutine, because one call can take many seconds. A low disk is left to runReclamation.
+func (s *Store) runIdleCompactions() {
+	for s.waitForInterval(statedb.IdleCheckInterval) {
+		if s.IsLowOnSpace() {
+			continue
+		}
+		if err := s.db.CompactIfIdle(s.running); err != nil && s.running.Err() == nil {
+			s.options.Logger.Error("idle state database was not compacted", "error", err)
 		}
 	}
 }

@@ -259,6 +259,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(s.runDebtReports)
 	group.Go(s.runScrub)
 	group.Go(s.runReclamation)
+	group.Go(s.runIdleCompactions)
 	group.Go(s.runBacklog)
 	group.Go(s.runDiskSampling)
 	// Maintenance cannot watch the database, because its flush can block behind a stalled write.

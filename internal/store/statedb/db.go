@@ -61,6 +61,7 @@ type DB struct {
 	space            *spaceGuard
 	spans            *spanPolicy
 	flushPacer       *pacedfs.Pacer
+	idle             idleCompactor
 	// isReclaimed means that no document has changed since ReclaimDocuments began.
 	isReclaimed atomic.Bool
 	// unflushedBytes is the result of CountUnflushedBytes.
@@ -82,6 +83,7 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 	db.installBlobGuard()
 	db.space = installSpaceGuard(options, pebbleOptions)
 	db.watchFlushes()
+	db.watchCompactions()
 	db.spans = newSpanPolicy(options.MemTableBytes)
 	pebbleOptions.Experimental.SpanPolicyFunc = db.spans.findSpan
 	err := db.checkFilesExist()

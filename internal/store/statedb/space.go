@@ -117,6 +117,12 @@ func (g *spaceGuard) adjustPolicy(policy pebble.ValueSeparationPolicy) pebble.Va
 	return policy
 }
 
+func (g *spaceGuard) hasDeferredCompaction() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.wasDeferred
+}
+
 func (g *spaceGuard) pauseRewrites(duration time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

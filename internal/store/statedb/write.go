@@ -35,6 +35,7 @@ func (db *DB) Write(shard uint32, entries []*logentry.Entry, applied *storepb.Ap
 	err := fillBatch(batch, shard, mutations, applied)
 	if err == nil {
 		db.unflushedBytes.Add(int64(batch.Len()))
+		db.idle.writtenBytes.Add(int64(batch.Len()))
 		db.flushPacer.RecordCommit(batch.Len())
 		err = batch.Commit(pebble.NoSync)
 	}
