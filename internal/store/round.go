@@ -1,8 +1,6 @@
 package store
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,8 +38,11 @@ type roundScheduler struct {
 	hub         *follow.Hub
 	timer       nonblocking.Timer
 
-	mutex   sync.Mutex
-	leaders map[*leader]struct{}
+	mutex sync.Mutex
+	// leaders is true for a leader with a queued revocation.
+	leaders map[*leader]bool
+	// completeTime is the start of the last round that took every leader.
+	completeTime time.Time
 	// unreleasedCount counts the proposals whose jobs await their release, and a round that is due or running.
 	unreleasedCount int
 	isRunning       bool
@@ -58,7 +59,7 @@ type roundScheduler struct {
 
 // newRoundScheduler returns a scheduler whose timer the caller must close.
 func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host, hub *follow.Hub) *roundScheduler {
-	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]struct{})}
+	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]bool)}
 	s.timer = nonblocking.NewTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -77,7 +78,7 @@ func (s *roundScheduler) schedule(target *leader) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaders[target], s.isOverlapped = struct{}{}, s.isOverlapped || s.unreleasedCount > 0
+	s.leaders[target], s.isOverlapped = byteCounts[PriorityRevocation] > 0, s.isOverlapped || s.unreleasedCount > 0
 	s.hasRevocation = s.hasRevocation || byteCounts[PriorityRevocation] > 0
 	s.startRoundIfDue()
 }
@@ -100,6 +101,9 @@ func (s *roundScheduler) startRoundIfDue() {
 	elapsed := min(now.Sub(s.startTime), max(idleRoundBurst*idleRoundInterval, fanout.MaxInterval))
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
 	interval := max(s.hub.GetFanOutInterval(), s.computeInterval(credit))
+	if !s.hasRevocation && interval > 0 {
+		interval = max(interval-s.startTime.Sub(s.completeTime), 1)
+	}
 	if elapsed < interval {
 		if s.timerDelay != interval {
 			s.timerDelay = interval
@@ -113,6 +117,9 @@ func (s *roundScheduler) startRoundIfDue() {
 	}
 	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
 	s.unreleasedCount++
+	if !s.hasRevocation || !s.isOverlapped || now.Sub(s.completeTime) >= roundInterval {
+		s.completeTime = now
+	}
 	s.multiplexer.Post(s.runRound)
 }
 
@@ -133,9 +140,14 @@ func (s *roundScheduler) computeInterval(idleCredit time.Duration) time.Duration
 func (s *roundScheduler) takeLeaders() []*leader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	leaders := slices.AppendSeq(make([]*leader, 0, len(s.leaders)), maps.Keys(s.leaders))
-	clear(s.leaders)
-	s.isOverlapped, s.hasRevocation = false, false
+	var leaders []*leader
+	for scheduled, hasRevocation := range s.leaders {
+		if hasRevocation || s.completeTime.Equal(s.startTime) {
+			leaders = append(leaders, scheduled)
+			delete(s.leaders, scheduled)
+		}
+	}
+	s.isOverlapped, s.hasRevocation = len(s.leaders) > 0, false
 	return leaders
 }
 
