@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,11 +40,8 @@ type roundScheduler struct {
 	hub         *follow.Hub
 	timer       nonblocking.Timer
 
-	mutex sync.Mutex
-	// leaders is true for a leader with a queued revocation.
-	leaders map[*leader]bool
-	// completeTime is the start of the last round that took every leader.
-	completeTime time.Time
+	mutex   sync.Mutex
+	leaders map[*leader]struct{}
 	// unreleasedCount counts the proposals whose jobs await their release, and a round that is due or running.
 	unreleasedCount int
 	isRunning       bool
@@ -59,7 +58,7 @@ type roundScheduler struct {
 
 // newRoundScheduler returns a scheduler whose timer the caller must close.
 func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host, hub *follow.Hub) *roundScheduler {
-	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]bool)}
+	s := &roundScheduler{multiplexer: multiplexer, host: host, hub: hub, leaders: make(map[*leader]struct{})}
 	s.timer = nonblocking.NewTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -78,7 +77,7 @@ func (s *roundScheduler) schedule(target *leader) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaders[target], s.isOverlapped = byteCounts[PriorityRevocation] > 0, s.isOverlapped || s.unreleasedCount > 0
+	s.leaders[target], s.isOverlapped = struct{}{}, s.isOverlapped || s.unreleasedCount > 0
 	s.hasRevocation = s.hasRevocation || byteCounts[PriorityRevocation] > 0
 	s.startRoundIfDue()
 }
@@ -101,9 +100,6 @@ func (s *roundScheduler) startRoundIfDue() {
 	elapsed := min(now.Sub(s.startTime), max(idleRoundBurst*idleRoundInterval, fanout.MaxInterval))
 	credit := min(s.idleCredit+elapsed, idleRoundBurst*idleRoundInterval)
 	interval := max(s.hub.GetFanOutInterval(), s.computeInterval(credit))
-	if !s.hasRevocation && interval > 0 {
-		interval = max(interval-s.startTime.Sub(s.completeTime), 1)
-	}
 	if elapsed < interval {
 		if s.timerDelay != interval {
 			s.timerDelay = interval
@@ -117,9 +113,6 @@ func (s *roundScheduler) startRoundIfDue() {
 	}
 	s.startTime, s.idleCredit, s.isRunning = now, max(credit-idleRoundInterval, 0), true
 	s.unreleasedCount++
-	if !s.hasRevocation || !s.isOverlapped || now.Sub(s.completeTime) >= roundInterval {
-		s.completeTime = now
-	}
 	s.multiplexer.Post(s.runRound)
 }
 
@@ -140,14 +133,9 @@ func (s *roundScheduler) computeInterval(idleCredit time.Duration) time.Duration
 func (s *roundScheduler) takeLeaders() []*leader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var leaders []*leader
-	for scheduled, hasRevocation := range s.leaders {
-		if hasRevocation || s.completeTime.Equal(s.startTime) {
-			leaders = append(leaders, scheduled)
-			delete(s.leaders, scheduled)
-		}
-	}
-	s.isOverlapped, s.hasRevocation = len(s.leaders) > 0, false
+	leaders := slices.AppendSeq(make([]*leader, 0, len(s.leaders)), maps.Keys(s.leaders))
+	clear(s.leaders)
+	s.isOverlapped, s.hasRevocation = false, false
 	return leaders
 }
 
