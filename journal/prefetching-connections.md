@@ -23,7 +23,7 @@ Variants were switched every 200 ms within one run of the fleet load, as in [the
 So prefetching gains 3.4 µs on the Xeon and 2.4 on the EPYC. `sendto` changes only the second turn and the further prefetches mostly the first, so each gains about 0.5 µs. `recvfrom` was not measured by itself.
 
 [An earlier working set](fleet-serving.md#step-3-the-cache-misses-of-a-connection) had been [deleted](event-loops.md#measurements) for lack of a gain, in single runs whose noise was 4 µs. This one uses the prefetch instruction instead of loads. It therefore
-holds no pointers, needs no exemption from the race detector, and does not wait for the last line. It costs 14 lines of assembly, and has no effect on other architectures than amd64. `prefetch.Load` is now 3.4% of a node's samples.
+holds no pointers, needs no exemption from the race detector, and does not wait for the last line. It costs a short loop in assembly, and has no effect on other architectures than amd64. `prefetch.Load` is now 3.4% of a node's samples.
 
 ## Allocations
 
@@ -31,7 +31,7 @@ holds no pointers, needs no exemption from the race detector, and does not wait 
 |---|---|
 | No closure per posted task or timer setting, and no map for a connection's only call | One to two allocations per check. Its time was not measured by itself. |
 | An own parser for inline HTTP requests, which reuses the request, its map and its URL | 1 allocation instead of 10, and 1.3 µs instead of 6.2 to 7.3 in a micro-benchmark on busy cores |
-| The output grows within pooled buffers | A model-run profile had 8% of a gateway's peak in `growslice` there. The peak was not measured again by itself. |
+| The output grows within pooled buffers | A model-run profile had 8% of a gateway's peak in `growslice` there. With all changes to the poller, the peak on two cores per node was 1.24 million checks/s against 1.12, in one pair of runs on the Xeon. |
 
 The parser accepts only the strict form of a header, and returns every other input to `net/http`. A property test and a fuzz test require that it yields exactly the request of `http.ReadRequest`.
 
