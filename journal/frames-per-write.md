@@ -89,6 +89,9 @@ its CPUs waited 267, 36 and 53 s during the old runs, and 61, 21 and 0.5 s durin
 
 The machine's total of TCP segments showed no clear change. It includes the link proxy, the generator and the vault, and the probes become more frequent on a quieter machine.
 
+Two cases that the longer wait could harm ran once each on three nodes, against 38a3b843 and so with other changes too. With a zone killed, the longest write stall was 93 ms against 120.
+A closed loop of 64 writers reached 6,750 writes/s against 5,910.
+
 ## What did not help
 
 | Tried | Result | Verdict |
