@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -100,17 +101,20 @@ func TestDiscardedBacklogIsReportedAndItsStartIsRestorable(t *testing.T) {
 	early := c.writeVersion("early")
 	c.writeVersion("late")
 	c.overwriteAccounts(c.operator, 40<<20, 4<<20)
-	findProblem := func() (hasProblem bool) {
-		status, err := c.GetNodeStatus(c.ctx, "a1")
-		require.NoError(t, err)
-		return strings.Contains(strings.Join(status.GetProblems(), ";"), "has discarded entries of shards [0]")
-	}
-	require.Eventually(t, findProblem, testTimeout, pollInterval)
-	require.Contains(t, c.readLog("a1"), `level=ERROR msg="the backlog is full`)
+	const discardProblem = "has discarded entries of shards [0]"
+	c.waitForProblem("a1", discardProblem)
+	// The store logs the discard after it has added it to its status.
+	c.waitUntil(func() error {
+		return expectTrue(strings.Contains(c.readLog("a1"), `level=ERROR msg="the backlog is full`), "the log of node=a1 lacks the discard")
+	})
 	require.Positive(t, c.readMetric("a1", "tessaly_store_discarded_entries"))
 
 	c.startVaultNodes(c.listVaultNodes()...)
-	require.Eventually(t, func() bool { return !findProblem() }, testTimeout, pollInterval)
+	c.waitUntil(func() error {
+		status, err := c.GetNodeStatus(c.ctx, "a1")
+		problems := strings.Join(status.GetProblems(), "; ")
+		return cmp.Or(err, expectTrue(!strings.Contains(problems, discardProblem), "problems=%q, expected none with %q", problems, discardProblem))
+	})
 	c.waitForArchive(c.writeVersion("latest").CommitTime)
 	c.requireRestoredVersion(early.CommitTime, "early")
 }

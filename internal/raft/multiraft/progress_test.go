@@ -50,7 +50,8 @@ func TestMemberOfAnIdleGroupFailsWhileItsDiskIsStalled(t *testing.T) {
 
 func TestFollowerThatLacksOneEntryForLongHasFailed(t *testing.T) {
 	t.Parallel()
-	c := startGroup(t, 3, nil)
+	// LogLag counts the ticks of one term. On starved CPUs, a short election timeout ends every term before FailureTimeout.
+	c := startGroup(t, 3, func(options *Options) { options.ElectionTimeout = time.Second })
 	c.moveLeader(testGroup, 1)
 	c.stallDisk(c.stores[3])
 	c.commit(testGroup, "missing")
