@@ -35,6 +35,6 @@ Traefik reached a gateway without any connection moving to the poller, probably 
 ## Which requests stay on the poller
 
 A connection with a credential moves to the poller after four checks in a row at `/v1/auth`, `/oauth2/introspect` or `/v1/check`,
-in a gateway and in an agent. The poller uses the parser and the handlers of `net/http`, and returns the connection to it at any
+in a gateway and in an agent. The poller uses the handlers of `net/http`, and later got [its own parser](prefetching-connections.md#allocations). It returns the connection to it at any
 other request. That includes `HEAD`, a chunked body, a body above 4 KiB, and a header above 8 KiB or in several parts.
 `tessaly_http_check_connections` counts a gateway's connections on the poller.

@@ -85,6 +85,11 @@ Without writes, the cores follow the number of runners that start, at about 0.1 
 
 The chosen thresholds return 3 to 10% of the CPU at the same median. They were not measured on the EPYC, nor with the standard load. There the first experiment's third row had changed neither the wait in the socket nor the cores.
 
+## Twice the load
+
+At 360,000 fleet checks/s for 3 s on the shared Xeon, the nodes were saturated with and without the changes (first thresholds). The excess waited in the generator, which failed checks unsent after 1 s. No answer was wrong, and no write failed.
+With the changes, 3,656, 5,240 and 29,758 checks failed, and revocation p99 was 152, 87 and 93 ms. Without them, 0 and 77,711 failed, at 130 and 68 ms. These runs are too noisy to rank the two.
+
 ## Wrong guesses
 
 - That the Go scheduler's lack of priorities was the obstacle. The node lacks cores in bursts, whoever schedules them.
