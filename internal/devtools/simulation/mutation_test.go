@@ -50,7 +50,7 @@ var mutants = []mutant{
 	},
 	{
 		"rule 22, a probe reply reports a proposal as released", "failovers,store-partition", checker.Linearizability,
-		replace("store/follow/publisher.go", "	if isNewRelease {\n		p.publishRelease(released)", "	if true {\n		p.publishRelease(p.tail.last.Sequence)"),
+		replace("store/follow/publisher.go", "	if released != p.released {\n		p.publishRelease(released)", "	if true {\n		p.publishRelease(p.tail.last.Sequence)"),
 	},
 	{
 		"rule 13, a voter omits its uncommitted entries", "failovers,store-partition,stall,one-way", checker.Revocation,
@@ -89,7 +89,10 @@ var mutants = []mutant{
 	},
 	{
 		"rule 19, a release is not counted", "stall,delay", checker.Revocation,
-		replace("store/follow/publisher.go", "isNewFloor || isNewRelease {", "(isNewFloor || isNewRelease) && false {"),
+		slices.Concat(
+			replace("store/follow/publisher.go", "p.releasedFloor.Swap(floor) != floor", "p.releasedFloor.Swap(floor) != floor && false"),
+			replace("store/follow/publisher.go", "]})\n		p.hub.options.ChangeCounts[p.term.Shard].Add(1)", "]})"),
+		),
 	},
 	{
 		"rule 14, a superseded process counts", "second-host", checker.Linearizability,
@@ -190,7 +193,7 @@ var mutants = []mutant{
 	},
 	{
 		"rule 17, a leader reports less than it has released", "stall,delay", checker.Revocation,
-		replace("store/follow/publisher.go", ":= p.leader.GetReleasedFloor(),", ":= uint64(1),"),
+		replace("store/follow/publisher.go", "floor := p.leader.GetReleasedFloor()", "floor := uint64(1)"),
 	},
 	{
 		"a leader ignores its fences", "delay,stall", checker.AdminRevocation,

@@ -1,6 +1,8 @@
 package follow
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -148,4 +150,30 @@ func TestRoundReadsOnlyTheShardsThatMayHaveChanged(t *testing.T) {
 		voter.answer(&nodepb.LogProbeRequest{Round: 2})
 	}
 	require.Equal(t, []uint32{17}, readShards)
+}
+
+// A gateway may reveal a release as soon as a reply names it. Every later probe, and the local store, must then report that floor.
+func TestFloorIsCountedBeforeAProbeCanReportItsRelease(t *testing.T) {
+	const entryCount = 20_000
+	hub := newHub()
+	publisher, changeCount := startPublisher(t, hub, Term{}), &hub.options.ChangeCounts[0]
+	// startCounts has the change count before each entry's commit.
+	startCounts := make([]atomic.Uint64, entryCount+1)
+	go func() {
+		for sequence := uint64(1); sequence <= entryCount; sequence++ {
+			startCounts[sequence].Store(changeCount.Load())
+			commitEntry(publisher, sequence, nil)
+		}
+	}()
+	for attemptCount, sequence := 1, uint64(0); sequence < entryCount; attemptCount++ {
+		if released := publisher.releasedEntry.Load(); released != nil {
+			sequence = released.sequence
+			if count, floor := changeCount.Load(), hub.ReadReleasedFloor(0, 0); floor < sequence || count <= startCounts[sequence].Load() {
+				require.FailNow(t, "the release precedes its floor", "sequence=%d floor=%d change_count=%d", sequence, floor, count)
+			}
+		}
+		if attemptCount%1024 == 0 {
+			runtime.Gosched()
+		}
+	}
 }

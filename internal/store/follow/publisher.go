@@ -168,20 +168,19 @@ func (p *Publisher) notifySubscribers(now time.Duration) {
 // release follows every other call of the freshness.Leader, under the same lock.
 func (p *Publisher) release(now time.Duration) {
 	released, deadline := p.leader.Release(now)
-	// Rule 19: probes must see the floor before anything is acknowledged.
-	floor, isNewRelease := p.leader.GetReleasedFloor(), released != p.released
-	if isNewRelease {
-		p.publishRelease(released)
-	}
-	if isNewFloor := p.releasedFloor.Swap(floor) != floor; isNewFloor || isNewRelease {
+	// Rule 19: probes must see the floor before anything reveals the release, as the reply to another probe does.
+	if floor := p.leader.GetReleasedFloor(); p.releasedFloor.Swap(floor) != floor {
 		p.hub.options.ChangeCounts[p.term.Shard].Add(1)
+	}
+	if released != p.released {
+		p.publishRelease(released)
 	}
 	if deadline < p.releaseDeadline {
 		// A timer that has become too early is left to fire, which is cheaper than moving it on each call.
 		p.releaseDeadline = deadline
 		p.releaseTimer.Reset(deadline - now)
 	}
-	if !isNewRelease {
+	if released == p.released {
 		return
 	}
 	p.released = released
@@ -194,9 +193,11 @@ func (p *Publisher) release(now time.Duration) {
 	}
 }
 
+// publishRelease lets probes report the release. Its floor must be stored and counted already (rule 22).
 func (p *Publisher) publishRelease(sequence uint64) {
 	if found := p.tail.findChunk(sequence); found != nil {
 		p.releasedEntry.Store(&releasedEntry{sequence, found.records[sequence-found.firstSequence]})
+		p.hub.options.ChangeCounts[p.term.Shard].Add(1)
 	}
 }
 
