@@ -103,6 +103,15 @@ All gateways switched among six variants at random every 100 ms. These are the l
 Messages and latency trade against each other, and no variant wins both. Rounds of six messages now take half of their duration, because packets are dearer between machines than on loopback. They omit a zone at under half a spacing.
 That combination was not among the variants. It should cost a check 0.1 to 0.3 ms against a third. With three nodes, asking both other zones took half as many probes again, and lowered neither p50 nor p99. So the slow rounds are not those of one slow store.
 
+## Under more writes, and with a fault
+
+The deferral moves the decoding and applying of changes to the event loop. At 50,000 small writes a second on a busy machine, it was switched every 400 ms for 11 s. With it, the servers used 10.8 cores instead of 11.3.
+A batch's p50 in the gateway was 2.81 ms against 2.79, and its p99 9.9 against 10.9. At that rate 1.2% of the checks meet a pending change either way, so they alone set the p99.
+
+A killed zone was measured only on a busy machine. One run had a check p99 of 8.7 ms after the fault and 11.8 before it, a longest write of 88 ms, and no failure.
+
+Releases in the replies first came with [a stale answer](bug-release-preceded-its-floor.md).
+
 ## Not built
 
 | Option | Reason |
