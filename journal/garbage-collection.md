@@ -56,7 +56,7 @@ What remains is to collect less often. After each cycle a node computes the head
 | No upper bound | A bulk load would take gigabytes. |
 | Touching the new pages in advance | Not built. They would stay resident if the load ended, and the runtime would not know of them. |
 
-Both runs below compare it with the same program at a fixed 256 MiB, under the fleet load with 200,000 varied tokens. No answer was wrong.
+These runs compare it with the same program at a fixed 256 MiB, under the fleet load with 200,000 varied tokens. No answer was wrong.
 
 | Machine and load | Measure | Fixed | Growing |
 |---|---|---|---|
@@ -67,7 +67,10 @@ Both runs below compare it with the same program at a fixed 256 MiB, under the f
 | | Seconds for which the vCPUs waited for the host | 263; 42; 85 | 103; 42; 72 |
 | | A node's resident memory, MB | 730; 650; 660 | 1,300; 1,270; 1,340 |
 
-**The gain is not established.** The second machine's host was overloaded in every run, and the generator's own lag had a p99 of 5 ms or more. The first pair had a lag of 2.1 against 0.9 ms. What is established is the cost, and the
+In two more runs at 150,000 checks/s, the nodes had different variants. In 25 s, those with a fixed headroom collected 10, 11 and 10 times, and the others 2, 3 and 3 times. Other work saturated that machine, so the
+waits of the nodes' input followed their cores and not their variant: the p99 was 24, 89 and 12 ms against 12, 44 and 69.
+
+**The gain in latency is not established.** The EPYC machine's host was overloaded in every run, and the generator's own lag had a p99 of 5 ms or more. The first pair had a lag of 2.1 against 0.9 ms. What is established is the cost, the number of collections, and the
 trace above, which shows what each collection does.
 
 This moves collections out of the p99, not out of the p99.9, and it costs a busy node up to 768 MiB. A run of a few seconds now contains one collection or none, so it says little about them.
