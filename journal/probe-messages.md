@@ -109,6 +109,7 @@ The deferral moves the decoding and applying of changes to the event loop. At 50
 A batch's p50 in the gateway was 2.81 ms against 2.79, and its p99 9.9 against 10.9. At that rate 1.2% of the checks meet a pending change either way, so they alone set the p99.
 
 A killed zone was measured only on a busy machine. One run had a check p99 of 8.7 ms after the fault and 11.8 before it, a longest write of 88 ms, and no failure.
+On a much busier one, that p99 was 30 ms against 50 for 38a3b843. With a paused node it was 60 ms against 209 and 32. Those runs failed no request, and cannot rank the versions.
 
 Releases in the replies first came with [a stale answer](bug-release-preceded-its-floor.md).
 
