@@ -64,7 +64,7 @@ waited in the three logs, and a revocation shares their frames. The overload rul
 rest waits outside the log. A part waits for at most 100 ms, so a shard without a quorum cannot stop the others, and about an eighth of the minimum rate remains. Without writes there is no window.
 In the restore of 40 GB, writes were under twice as slow as before it, so the window should not have filled. That run was not repeated.
 
-**The vault has at most 1 MiB of writes in progress.** Each shard wrote 256 KiB by itself. On a disk of the same kind, 36 such writers reached 1.6 and 1.9 GB/s and made the small write take 9 ms in the median.
+**The vault has at most 1 MiB of writes in progress** ([later less](bulk-disk-bursts.md)). Each shard wrote 256 KiB by itself. On a disk of the same kind, 36 such writers reached 1.6 and 1.9 GB/s and made the small write take 9 ms in the median.
 Six reached 2.5 GB/s, with 1.5 ms. This matters only where a vault node shares a disk, and its own gain in a restore was not isolated.
 
 Single runs with the load above, in two series between which the check path changed. The disk's state could not be controlled, so its own p99 is given. A *long slice* is `SCHED_BATCH` with 30 ms for the vault's threads, and a *short slice* 0.3 ms for the stores'.

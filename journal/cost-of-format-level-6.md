@@ -33,4 +33,4 @@ answer or failed request.
 | Check p99, ms | 17.7; 16.1; 15.9 | 19.5; 16.6; 15.6 |
 | Revocation p99, ms | 98; 114; 91 | 198; 131; 126 |
 
-The durations overlap. The revocation p99 was higher in all three runs, and the cause was not looked for.
+The durations overlap. The revocation p99 was higher in all three runs, and the cause was not looked for then. A [later trace](bulk-disk-bursts.md) points to the machine's disk.
