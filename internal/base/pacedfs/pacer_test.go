@@ -60,6 +60,15 @@ func (f *fixture) writeFile(t *testing.T, name string, category vfs.DiskWriteCat
 	require.Len(t, content, count)
 }
 
+var memTableContent = make([]byte, testMemTableBytes)
+
+// discardingFile saves the copies of a file in memory, which are slow under the race detector.
+type discardingFile struct{ vfs.File }
+
+func (discardingFile) Write(data []byte) (int, error) { return len(data), nil }
+
+func (discardingFile) SyncTo(int64) (bool, error) { return false, nil }
+
 // measureFlush returns the virtual time that a flush of one memtable takes, while runConcurrently runs until done is closed.
 func measureFlush(t *testing.T, inputBytes uint64, runConcurrently func(f *fixture, done <-chan struct{})) (duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
@@ -67,7 +76,11 @@ func measureFlush(t *testing.T, inputBytes uint64, runConcurrently func(f *fixtu
 		defer close(done)
 		f.listener.FlushBegin(pebble.FlushInfo{InputBytes: inputBytes})
 		go runConcurrently(f, done)
-		f.writeFile(t, "000001.blob", flushCategory, make([]byte, testMemTableBytes))
+		created, err := f.Create("000001.blob", flushCategory)
+		require.NoError(t, err)
+		created.(*output).File = discardingFile{}
+		_, err = created.Write(memTableContent)
+		require.NoError(t, err)
 		duration = time.Since(startTime)
 	})
 	return duration
