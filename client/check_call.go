@@ -1,7 +1,6 @@
 package client
 
 import (
-"github.com/tessaly/registry/internal/base/exptrace"
 	"context"
 	"errors"
 	"io"
@@ -90,7 +89,6 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 			end := min(start+answersPerLock, len(response.CheckIds))
 			checks = s.takeAnsweredChecks(response.CheckIds[start:end], now, checks[:0])
 			s.deliverAnswers(checks, response.Results[start:end], now)
-exptrace.Record(3,s.client.readElapsed()-now)
 		}
 	}
 }
@@ -122,9 +120,7 @@ func (s *checkStream) sendAndUnlock() {
 		s.isSending = true
 		s.mutex.Unlock()
 		s.request.SendTimeUnixNanos = s.client.readSendTime()
-t0:=time.Now()
 		call.Send(&s.request)
-exptrace.Record(1,time.Since(t0))
 		s.mutex.Lock()
 		s.isSending = false
 	}
@@ -142,7 +138,6 @@ func (s *checkStream) takeBatch() bool {
 			s.closeOpenBatch()
 		}
 		batch.sendTime = s.client.readElapsed()
-for i:=range batch.checks { exptrace.Record(0,batch.sendTime-batch.checks[i].deadline+s.client.options.CheckTimeout) }
 		batch.fillRequest(&s.request)
 		return true
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-"github.com/tessaly/registry/internal/base/exptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,7 +126,6 @@ func (s *checkStream) enqueue(check *pendingCheck, now time.Duration) {
 func (s *checkStream) shouldDelayBatch(now time.Duration) bool {
 	latency := s.gateway.checkLatency.load()
 	spacing := min(max(latency/batchesPerLatency, minBatchSpacing), maxBatchDelay)
-switch exptrace.V.Load() {case 1: spacing=max(latency/16,minBatchSpacing); case 2: spacing=75*time.Microsecond}
 	// The rate of checks is the unanswered count over the latency.
 	isRateSufficient := time.Duration(s.unansweredCount.Load())*spacing >= minChecksPerSpacing*latency
 	return isRateSufficient && now-s.lastDueTime < spacing

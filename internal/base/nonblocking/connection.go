@@ -1,7 +1,6 @@
 package nonblocking
 
 import (
-"github.com/tessaly/registry/internal/base/exptrace"
 	"cmp"
 	"errors"
 	"io"
@@ -48,14 +47,6 @@ func NewConnection(connection net.Conn) *Connection {
 	return c
 }
 
-func (c *Connection) Trace() *Connection {
-c.raw.Control(func(d uintptr){unix.SetsockoptInt(int(d), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)})
-c.reader.run = func(d uintptr) bool {
-		c.reader.count, c.reader.err = exptrace.Read(int(d), c.reader.buffer)
-		return !errors.Is(c.reader.err, syscall.EAGAIN)
-	}
-return c
-}
 func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.raw == nil {
 		return c.Conn.Read(buffer)

@@ -103,7 +103,7 @@ func (s *Stream) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.socket = nonblocking.NewSocket(nonblocking.NewConnection(raw).Trace())
+	s.socket = nonblocking.NewSocket(nonblocking.NewConnection(raw))
 	// A failed handshake closes the socket.
 	s.secure, _, err = s.options.Credentials.ClientHandshake(ctx, s.options.Address, s.socket)
 	return err
