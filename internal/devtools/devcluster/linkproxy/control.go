@@ -68,7 +68,6 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/settings", proxy.handleSettings)
 	mux.HandleFunc("GET /v1/lag", proxy.handleLag)
-	mux.HandleFunc("GET /v1/spin", func(_ http.ResponseWriter, r *http.Request) { isSpinning.Store(r.URL.RawQuery == "1") })
 	server := &http.Server{Handler: mux, ReadTimeout: controlTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

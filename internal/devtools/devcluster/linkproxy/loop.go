@@ -153,9 +153,6 @@ func (l *eventLoop) buildPollSet() (deadline time.Duration) {
 }
 
 func (l *eventLoop) chooseWakeTime(deadline time.Duration) time.Duration {
-	if isSpinning.Load() {
-return 0
-}
 	if deadline != noDeadline && deadline-readClock() >= minEarlyWakeWait {
 		l.earlyWakeDeadline = deadline
 	}

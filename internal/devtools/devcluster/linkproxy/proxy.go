@@ -136,7 +136,7 @@ func (p *Proxy) getLoop(destination string) (*eventLoop, error) {
 	defer p.mutex.Unlock()
 	index, isAssigned := p.loopIndexes[destination]
 	if !isAssigned {
-		index = len(p.loopIndexes) % loopLimit
+		index = len(p.loopIndexes) % maxLoopCount
 	}
 	if index == len(p.loops) {
 		loop, err := newEventLoop()
