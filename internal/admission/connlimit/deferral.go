@@ -13,7 +13,7 @@ const (
 	deferralInterval = time.Millisecond
 	maxDeferralCount = 5
 	// maxDeferredAge counts from the accept. An older handshake is not deferred, so its first check can still meet its timeout.
-	maxDeferredAge = time.Second
+	maxDeferredAge = 500 * time.Millisecond
 )
 
 // PreferEstablished defers handshakes while getQueueAge shows that established connections wait. It must precede the first connection.
