@@ -14,7 +14,7 @@ const (
 	// once after a brief stall, and only after a while to a gateway that has failed for long.
 	probeIntervalDivisor = 4
 	maxProbeInterval     = 250 * time.Millisecond
-	// A slow answer to a probe costs a hedge. Without that budget, the next probe waits for unbudgetedProbeDelay.
+	// A slow answer to a probe costs a hedge. The next probe waits for that budget, for at most unbudgetedProbeDelay.
 	unbudgetedProbeDelay = 2 * time.Second
 	// requiredProbeCount is the number of consecutive prompt answers that make a gateway usable again.
 	requiredProbeCount = 3
@@ -56,8 +56,16 @@ func (g *gateway) probeUntilHealthy() {
 		case !isResponsive:
 			g.markUnhealthy(degraded)
 		}
-		if isAnswered && !isResponsive && !g.client.hedgeBudget.takeLateHedge(0) {
-			wakeup.Sleep(g.lifetime, unbudgetedProbeDelay)
+		if isAnswered && !isResponsive {
+			g.waitForProbeBudget()
+		}
+	}
+}
+
+func (g *gateway) waitForProbeBudget() {
+	for endTime := g.client.readElapsed() + unbudgetedProbeDelay; !g.client.hedgeBudget.takeLateHedge(0); {
+		if g.client.readElapsed() >= endTime || !wakeup.Sleep(g.lifetime, scanInterval) {
+			return
 		}
 	}
 }
