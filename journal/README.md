@@ -42,8 +42,10 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A drain without a target gave no reason](bug-blocked-drain-gave-no-reason.md)
 - [A restore brought back a blocked thief's undone tokens](bug-blocked-principals-writes-came-back.md)
 - [A store that was killed during the bootstrap left a shard waiting](bug-bootstrap-replica-from-a-contact.md)
+- [A brief delay moved a store's leaders, and balancing moved more](bug-brief-delay-moves-leaders.md)
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
+- [One busy token filled its buffer of uses](bug-busy-token-filled-its-use-buffer.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
 - [The Go client forgot a write whose outcome was unknown](bug-client-forgets-an-unknown-write.md)
 - [The Go client kept a rotated admin token for a request ID](bug-client-keeps-rotated-admin-token.md)
@@ -60,6 +62,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A configured retention hid an extension from a refilled copy](bug-configured-retention-hid-an-extension.md)
 - [Idle connections made a store exit under a low limit on open files](bug-connections-exhaust-open-files.md)
 - [The console acted on something other than what it showed](bug-console-acts-on-other-state.md)
+- [The console did not report the writes that a job undid](bug-console-hid-overridden-writes.md)
 - [Copied objects stayed unlocked](bug-copied-objects-stayed-unlocked.md)
 - [Moves and snapshots could fill a store's disk](bug-copies-filled-a-disk.md)
 - [Copies took each other's images](bug-copies-took-each-others-images.md)
@@ -96,6 +99,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A recovery applied an old log on top of a snapshot](bug-epoch-applied-an-old-log-over-a-snapshot.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
+- [A follower of the vault's events kept its expired certificate](bug-event-follower-kept-its-certificate.md)
 - [An expired token was valid after the clocks stepped forward](bug-expired-token-valid-after-a-clock-step.md)
 - [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
@@ -149,10 +153,12 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A merged rotation outlasted a restore](bug-merged-rotation-outlasted-a-restore.md)
 - [The migration guide did not say that it omits tokens with null scopes](bug-migration-guide-omits-null-scopes.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
+- [A restore accepted a mistyped principal to block](bug-mistyped-block-was-accepted.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [A move or a snapshot deleted the intact replica](bug-move-deleted-the-intact-replica.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
 - [A native token that was revoked by its SHA-256 stayed valid](bug-native-token-revoked-by-digest.md)
+- [A vault copy took needless images after an outage](bug-needless-image-after-an-outage.md)
 - [A cluster that was bootstrapped again is stopped by the former one's recovery](bug-new-cluster-is-stopped-by-a-former-recovery.md)
 - [New fields in JSON responses had no upgrade step](bug-new-json-fields-lacked-an-upgrade-step.md)
 - [The refusal of a secret with a line break had no upgrade step](bug-oauth-line-break-lacked-an-upgrade-step.md)
@@ -218,6 +224,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An import that was reported as rejected committed later](bug-rejected-import-commits-later.md)
 - [A rejected request revoked a secret](bug-rejected-request-writes-tombstone.md)
 - [A rejected rotation revoked its token](bug-rejected-rotation-revoked-its-token.md)
+- [A probe could report a release before its floor](bug-release-preceded-its-floor.md)
 - [Removing a store left a permanent gap in the vault](bug-removal-discards-unarchived-log.md)
 - [A replica that was removed with a higher term never rejoined](bug-removed-replica-term.md)
 - [The documented renewal dropped the load balancer's name](bug-renewal-dropped-a-host.md)
