@@ -204,8 +204,10 @@ func TestIdleDirectStreamStaysOpen(t *testing.T) {
 	require.Equal(t, codes.DeadlineExceeded, status.Code(stream.RecvMsg(new(wrapperspb.BytesValue))))
 }
 
+// Neither end receives until the socket is full, which must take less than three seconds. So this test is not parallel, and
+// builds its message first.
 func TestWritableStreamNeverBlocks(t *testing.T) {
-	t.Parallel()
+	message := wrapperspb.Bytes(make([]byte, 512<<10))
 	cluster, listener, resume := pkitest.NewCluster(t), listenLocally(t), make(chan struct{})
 	serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) error {
 		<-resume
@@ -215,7 +217,7 @@ func TestWritableStreamNeverBlocks(t *testing.T) {
 	stream, sentCount := openDirectStream(t.Context(), t, connection), 0
 	require.True(t, transport.IsWritable(stream.Context()))
 	for ; transport.IsWritable(stream.Context()); sentCount++ {
-		require.NoError(t, stream.SendMsg(wrapperspb.Bytes(make([]byte, 512<<10))))
+		require.NoError(t, stream.SendMsg(message))
 	}
 	close(resume)
 	for range sentCount {
