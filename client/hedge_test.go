@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -45,8 +46,9 @@ func TestWriteLeavesAGatewayThatPrefersAnother(t *testing.T) {
 	cluster := startMockCluster(t, "a", "b")
 	c, local := cluster.openClient(t), cluster.gateways[0]
 	local.setPreference(healthpb.HealthCheckResponse_NOT_SERVING)
-	cluster.setHandler(func(ctx context.Context, callIndex int, _ proto.Message) (proto.Message, error) {
-		if callIndex == 0 {
+	cluster.setHandler(func(ctx context.Context, _ int, _ proto.Message) (proto.Message, error) {
+		// The client may abandon the first attempt before it arrives, so call index 0 does not identify the gateway.
+		if caller, _ := peer.FromContext(ctx); caller.LocalAddr.String() == local.endpoint.Address {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
