@@ -50,7 +50,7 @@ A second failure in that time costs a handshake. The gain was not measured by it
 
 ## Deferring handshakes
 
-While the poller's queue is older than 300 µs, a handshake waits for up to 5 ms, unless it is 0.5 s old. The first version had 1 s, and the Xeon's rows are from it. *Wait* is the time that the vCPUs waited for their host.
+This design lost. In "Defer handshakes while established connections wait" and its follow-up, a handshake waited for up to 5 ms while the poller's queue was older than 300 µs, unless it was 0.5 s old. The first version had 1 s, and the Xeon's rows are from it. *Wait* is the time that the vCPUs waited for their host.
 
 | Machine and load | Deferral | All callers' p50 / p99 | Surviving zones' p99 | Failed |
 |---|---|---|---|---|

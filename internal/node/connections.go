@@ -7,7 +7,6 @@ import (
 	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/config"
-	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 const (
@@ -32,9 +31,6 @@ func (n *node) createConnectionLimiter() error {
 		n.logger.Info("the memory limit lowers max_connections", "memory_limit_bytes", limitBytes, "max_connections", maxConnections)
 	}
 	limiter := connlimit.NewLimiter(maxConnections, maxAnonymousBytes)
-	// The listeners report a failure to create the poller.
-	eventLoop, _ := poller.GetShared()
-	limiter.PreferEstablished(eventLoop.GetQueueAge)
 	n.connections = limiter
 	n.metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessaly_public_connections", Help: "The open connections of both public listeners."},

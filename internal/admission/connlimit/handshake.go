@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -24,8 +26,7 @@ const (
 //
 // It is safe for concurrent use.
 type Handshake struct {
-	limiter    *Limiter
-	acceptTime time.Time
+	slots *semaphore.Weighted
 	// ctx ends at Finish or after handshakeWaitTimeout.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -37,7 +38,7 @@ type Handshake struct {
 // Begin is called for an accepted connection, before the other methods. A nil limiter sets no bound.
 func (h *Handshake) Begin(limiter *Limiter) {
 	if limiter != nil {
-		h.limiter, h.acceptTime = limiter, time.Now()
+		h.slots = limiter.handshakeSlots
 		h.ctx, h.cancel = context.WithTimeout(context.Background(), handshakeWaitTimeout)
 		h.isBounded.Store(true)
 	}
@@ -58,10 +59,9 @@ func (h *Handshake) Read(source io.Reader, buffer []byte) (int, error) {
 
 func (h *Handshake) acquireSlot() error {
 	weight := handshakeCapacity / int64(max(runtime.GOMAXPROCS(0)/ProcessorsPerHandshake, 1))
-	if err := h.limiter.handshakeSlots.Acquire(h.ctx, weight); err != nil {
+	if err := h.slots.Acquire(h.ctx, weight); err != nil {
 		return fmt.Errorf("wait for other handshakes: %w", err)
 	}
-	h.limiter.waitForSpareProcessor(h.acceptTime)
 	// Finish clears isBounded before it releases the slot, so one of the two calls releases it.
 	if h.heldWeight.Store(weight); !h.isBounded.Load() {
 		h.releaseSlot()
@@ -71,7 +71,7 @@ func (h *Handshake) acquireSlot() error {
 
 func (h *Handshake) releaseSlot() {
 	if weight := h.heldWeight.Swap(0); weight > 0 {
-		h.limiter.handshakeSlots.Release(weight)
+		h.slots.Release(weight)
 	}
 }
 

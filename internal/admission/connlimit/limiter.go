@@ -33,8 +33,6 @@ type Limiter struct {
 	recognizedCount atomic.Int64
 	// handshakeSlots has a size of handshakeCapacity.
 	handshakeSlots *semaphore.Weighted
-	// getQueueAge is nil unless PreferEstablished has set it.
-	getQueueAge func() time.Duration
 
 	mutex sync.Mutex
 	// anonymous holds *Ticket values, the oldest first.
