@@ -61,6 +61,7 @@ func (s *checkStream) serveCall(ctx context.Context) (hasAnswered bool, err erro
 		Address: s.gateway.endpoint.Address, Credentials: credentials.NewTLS(s.client.options.TLS),
 		Method: tessalyv1.CheckService_CheckStream_FullMethodName, MaxResponseBytes: maxResponseSize,
 		ConnectTimeout: connectTimeout, KeepaliveTimeout: keepaliveTimeout, OnWritable: s.sendDueBatches,
+		Connect: s.client.options.connect,
 	}
 	if options.Metadata, err = (callMetadata{s.client}).GetRequestMetadata(ctx); err != nil {
 		return false, err

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/tessaly/registry/internal/base/dial"
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/transport/codec"
 )
@@ -141,7 +140,7 @@ func (c *Client) buildDialOptions() []grpc.DialOption {
 			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-		grpc.WithContextDialer(dial.Connect),
+		grpc.WithContextDialer(c.options.connect),
 		grpc.WithPerRPCCredentials(callMetadata{c}),
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -26,43 +25,44 @@ func TestFirstCheckOpensOneStandbyStream(t *testing.T) {
 
 // The slow gateway stays below DefaultHedgeDelay, so only the comparison with the other one shows that it is slow.
 func TestChecksLeaveAGatewayThatIsSlowerThanAnother(t *testing.T) {
-	cluster := startMockCluster(t, "a", "b")
-	c, local := cluster.openClient(t), cluster.gateways[0]
-	// The first sample of the other gateway is slow, as on a busy machine.
-	cluster.gateways[1].firstAnswerDelay.Store(int64(client.DefaultHedgeDelay / 2))
-	local.answerDelay.Store(int64(client.DefaultHedgeDelay / 2))
-	remoteCount := 0
-	waitUntil(t, func() bool {
-		if remoteCount++; checkZone(t, c) == "a" {
-			remoteCount = 0
-		}
-		return remoteCount == 200
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		c, local := cluster.openClient(t), cluster.gateways[0]
+		// The first sample of the other gateway is slow, as on a busy machine.
+		cluster.gateways[1].firstAnswerDelay.Store(int64(client.DefaultHedgeDelay / 2))
+		local.answerDelay.Store(int64(client.DefaultHedgeDelay / 2))
+		remoteCount := 0
+		waitUntil(t, func() bool {
+			if remoteCount++; checkZone(t, c) == "a" {
+				remoteCount = 0
+			}
+			return remoteCount == 200
+		})
+		local.answerDelay.Store(0)
+		waitUntil(t, func() bool { return checkZone(t, c) == "a" })
 	})
-	local.answerDelay.Store(0)
-	waitUntil(t, func() bool { return checkZone(t, c) == "a" })
 }
 
 func TestWriteLeavesAGatewayThatPrefersAnother(t *testing.T) {
-	cluster := startMockCluster(t, "a", "b")
-	c, local := cluster.openClient(t), cluster.gateways[0]
-	local.setPreference(healthpb.HealthCheckResponse_NOT_SERVING)
-	cluster.setHandler(func(ctx context.Context, _ int, _ proto.Message) (proto.Message, error) {
-		// The client may abandon the first attempt before it arrives, so call index 0 does not identify the gateway.
-		if caller, _ := peer.FromContext(ctx); caller.LocalAddr.String() == local.endpoint.Address {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}
-		return &tessalyv1.WriteResult{Revision: 2}, nil
-	})
-	// The deadline precedes the end of the first attempt's timeout.
-	ctx, cancel := context.WithTimeout(t.Context(), 1900*time.Millisecond)
-	defer cancel()
-	_, err := c.Write(ctx, client.DeleteAccount{Name: "ledger"})
-	require.NoError(t, err)
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		c, local := cluster.openClient(t), cluster.gateways[0]
+		local.setPreference(healthpb.HealthCheckResponse_NOT_SERVING)
+		cluster.setHandler(func(ctx context.Context, callIndex int, _ proto.Message) (proto.Message, error) {
+			if callIndex == 0 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return &tessalyv1.WriteResult{Revision: 2}, nil
+		})
+		// The deadline precedes the end of the first attempt's timeout.
+		ctx, cancel := context.WithTimeout(t.Context(), 1900*time.Millisecond)
+		defer cancel()
+		_, err := c.Write(ctx, client.DeleteAccount{Name: "ledger"})
+		require.NoError(t, err)
 
-	// Prompt answers to the probes do not end the avoidance.
-	waitUntil(t, func() bool { return local.checkCount.Load() > 5 })
-	waitUntil(t, func() bool { return checkZone(t, c) == "b" })
-	local.setPreference(healthpb.HealthCheckResponse_SERVING)
-	waitUntil(t, func() bool { return checkZone(t, c) == "a" })
+		// Prompt answers to the probes do not end the avoidance.
+		waitUntil(t, func() bool { return local.checkCount.Load() > 5 })
+		waitUntil(t, func() bool { return checkZone(t, c) == "b" })
+		local.setPreference(healthpb.HealthCheckResponse_SERVING)
+		waitUntil(t, func() bool { return checkZone(t, c) == "a" })
+	})
 }

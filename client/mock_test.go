@@ -66,6 +66,8 @@ type mockGateway struct {
 type mockCluster struct {
 	certificates *pkitest.Cluster
 	gateways     []*mockGateway
+	// connect is nil unless the gateways listen in memory.
+	connect func(ctx context.Context, address string) (net.Conn, error)
 
 	mutex    sync.Mutex
 	handler  func(ctx context.Context, callIndex int, request proto.Message) (proto.Message, error)
@@ -73,12 +75,20 @@ type mockCluster struct {
 }
 
 func startMockCluster(t testing.TB, zones ...string) *mockCluster {
+	return startMockGateways(t, zones, func() (net.Listener, string) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		return listener, listener.Addr().String()
+	})
+}
+
+// startMockGateways calls listen once per zone.
+func startMockGateways(t testing.TB, zones []string, listen func() (listener net.Listener, address string)) *mockCluster {
 	cluster := &mockCluster{certificates: pkitest.NewCluster(t)}
 	credentials := cluster.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: "gateway"})
 	for _, zone := range zones {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		g := &mockGateway{endpoint: client.Endpoint{Address: listener.Addr().String(), Zone: zone}, health: health.NewServer()}
+		listener, address := listen()
+		g := &mockGateway{endpoint: client.Endpoint{Address: address, Zone: zone}, health: health.NewServer()}
 		serverConfig := credentials.PublicServerConfig()
 		verifyConnection := serverConfig.VerifyConnection
 		serverConfig.VerifyConnection = func(state tls.ConnectionState) error {
@@ -142,6 +152,7 @@ func (c *mockCluster) openClient(t testing.TB, adjustments ...func(*client.Optio
 	for _, g := range c.gateways {
 		options.Endpoints = append(options.Endpoints, g.endpoint)
 	}
+	options.SetConnect(c.connect)
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -72,6 +73,8 @@ type Options struct {
 
 	// source is set by LoadProfile.
 	source *profileSource
+	// connect opens every connection. Nil selects dial.Connect.
+	connect func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // resolve validates the options and returns them with defaults applied.
@@ -92,6 +95,9 @@ func (o Options) resolve() (Options, error) {
 	}
 	if o.RequestTimeout > MaxRequestTimeout {
 		return o, fmt.Errorf("option RequestTimeout=%s, expected at most %s", o.RequestTimeout, MaxRequestTimeout)
+	}
+	if o.connect == nil {
+		o.connect = dial.Connect
 	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	err := errors.Join(

@@ -37,7 +37,7 @@ const (
 	silentPeriodsBeforePing = 2
 )
 
-// Options describes a call. Every field but Metadata is required.
+// Options describes a call. Every field but Metadata and Connect is required.
 type Options struct {
 	// Address is a HOST:PORT.
 	Address     string
@@ -52,6 +52,8 @@ type Options struct {
 	KeepaliveTimeout time.Duration
 	// OnWritable is called by Receive, without a lock, when IsWritable has become true again.
 	OnWritable func()
+	// Connect opens the connection to Address. Nil selects dial.Connect.
+	Connect func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Stream is one call. Any goroutine may send. One goroutine must keep calling Receive, which also answers the
@@ -99,7 +101,11 @@ func Open(ctx context.Context, options Options) (*Stream, error) {
 func (s *Stream) connect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.ConnectTimeout)
 	defer cancel()
-	raw, err := dial.Connect(ctx, s.options.Address)
+	connect := s.options.Connect
+	if connect == nil {
+		connect = dial.Connect
+	}
+	raw, err := connect(ctx, s.options.Address)
 	if err != nil {
 		return err
 	}
