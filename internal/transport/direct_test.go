@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -96,32 +97,43 @@ func TestSlowClientReceivesEveryMessageOfAnEndedCall(t *testing.T) {
 	require.Equal(t, io.EOF, stream.RecvMsg(new(wrapperspb.BytesValue)))
 }
 
-// An end that does not receive for three seconds fails the stream, and large allocations are slow under the race detector.
-// So this test is not parallel, and builds its messages first.
+// runWithStoppedClock runs test in a synctest bubble, whose clock does not advance while a listener of test waits in Accept.
+// An end that does not receive for three seconds fails a direct stream, and large messages can take that long under the race
+// detector. test must not sleep.
+func runWithStoppedClock(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		// The clock runs once the listeners are closed, so the remaining timers expire here.
+		t.Cleanup(func() { time.Sleep(testTimeout) })
+		test(t)
+	})
+}
+
 func TestDirectStreamKeepsOrderAndContents(t *testing.T) {
-	var contents [][]byte
-	for index, size := range []int{0, 1, 16 << 10, 9 << 20, 3, 9 << 20, 300 << 10, 5} {
-		contents = append(contents, bytes.Repeat([]byte{byte(index)}, size))
-	}
-	cluster := pkitest.NewCluster(t)
-	// The wrapped listener's connections have no file descriptor.
-	for _, listener := range []net.Listener{listenLocally(t), &lossyListener{Listener: listenLocally(t)}} {
-		_, results := serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, echoMessages)
-		stream := openDirectStream(t.Context(), t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
-		go func() {
-			for _, content := range contents {
-				_ = stream.SendMsg(wrapperspb.Bytes(content)) // RecvMsg reports a failure.
-			}
-			_ = stream.CloseSend()
-		}()
-		var message wrapperspb.BytesValue
-		for index, content := range contents {
-			require.NoError(t, stream.RecvMsg(&message))
-			require.True(t, bytes.Equal(content, message.GetValue()), "index=%d", index)
+	runWithStoppedClock(t, func(t *testing.T) {
+		var contents [][]byte
+		for index, size := range []int{0, 1, 16 << 10, 9 << 20, 3, 9 << 20, 300 << 10, 5} {
+			contents = append(contents, bytes.Repeat([]byte{byte(index)}, size))
 		}
-		require.Equal(t, io.EOF, stream.RecvMsg(&message))
-		require.NoError(t, <-results)
-	}
+		cluster := pkitest.NewCluster(t)
+		// The wrapped listener's connections have no file descriptor.
+		for _, listener := range []net.Listener{listenLocally(t), &lossyListener{Listener: listenLocally(t)}} {
+			_, results := serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, echoMessages)
+			stream := openDirectStream(t.Context(), t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
+			go func() {
+				for _, content := range contents {
+					_ = stream.SendMsg(wrapperspb.Bytes(content)) // RecvMsg reports a failure.
+				}
+				_ = stream.CloseSend()
+			}()
+			var message wrapperspb.BytesValue
+			for index, content := range contents {
+				require.NoError(t, stream.RecvMsg(&message))
+				require.True(t, bytes.Equal(content, message.GetValue()), "index=%d", index)
+			}
+			require.Equal(t, io.EOF, stream.RecvMsg(&message))
+			require.NoError(t, <-results)
+		}
+	})
 }
 
 func TestDirectStreamReportsStatus(t *testing.T) {
@@ -204,30 +216,33 @@ func TestIdleDirectStreamStaysOpen(t *testing.T) {
 	require.Equal(t, codes.DeadlineExceeded, status.Code(stream.RecvMsg(new(wrapperspb.BytesValue))))
 }
 
-// Neither end receives until the socket is full, which must take less than three seconds. So this test is not parallel, and
-// builds its message first.
+// Neither end receives until the socket is full.
 func TestWritableStreamNeverBlocks(t *testing.T) {
-	message := wrapperspb.Bytes(make([]byte, 512<<10))
-	cluster, listener, resume := pkitest.NewCluster(t), listenLocally(t), make(chan struct{})
-	serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) error {
-		<-resume
-		return echoMessages(stream)
-	})
-	connection := dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener)
-	stream, sentCount := openDirectStream(t.Context(), t, connection), 0
-	require.True(t, transport.IsWritable(stream.Context()))
-	for ; transport.IsWritable(stream.Context()); sentCount++ {
-		require.NoError(t, stream.SendMsg(message))
-	}
-	close(resume)
-	for range sentCount {
-		require.NoError(t, stream.RecvMsg(new(wrapperspb.BytesValue)))
-	}
-	require.Eventually(t, func() bool { return transport.IsWritable(stream.Context()) }, testTimeout, pollInterval)
+	runWithStoppedClock(t, func(t *testing.T) {
+		message := wrapperspb.Bytes(make([]byte, 512<<10))
+		cluster, listener, resume := pkitest.NewCluster(t), listenLocally(t), make(chan struct{})
+		serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) error {
+			<-resume
+			return echoMessages(stream)
+		})
+		connection := dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener)
+		stream, sentCount := openDirectStream(t.Context(), t, connection), 0
+		require.True(t, transport.IsWritable(stream.Context()))
+		for ; transport.IsWritable(stream.Context()); sentCount++ {
+			require.NoError(t, stream.SendMsg(message))
+		}
+		close(resume)
+		for range sentCount {
+			require.NoError(t, stream.RecvMsg(new(wrapperspb.BytesValue)))
+		}
+		// This message leaves only after the goroutine that wrote the backlog has finished.
+		require.NoError(t, exchangeMessage(stream))
+		require.True(t, transport.IsWritable(stream.Context()))
 
-	multiplexed, err := connection.NewStream(t.Context(), &bidirectional, echoMethod)
-	require.NoError(t, err)
-	require.False(t, transport.IsWritable(multiplexed.Context()))
+		multiplexed, err := connection.NewStream(t.Context(), &bidirectional, echoMethod)
+		require.NoError(t, err)
+		require.False(t, transport.IsWritable(multiplexed.Context()))
+	})
 }
 
 // BenchmarkRoundTrip exchanges one small message at a time on the loopback interface.
