@@ -174,7 +174,7 @@ func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRe
 	if err := h.checkHeader(ctx, request.GetHeader()); err != nil {
 		return nil, err
 	}
-	h.getPeer(request.Header.FromStoreId).stopTime.Store(new(time.Now()))
+	h.getPeer(request.Header.FromStoreId).recordStop(request.Header.ProcessId)
 	response := &nodepb.DepositSealResponse{DiskStalled: h.isStalled(h.health.Load())}
 	for _, group := range request.Groups {
 		if r := h.Replica(group); r != nil && !h.options.IsStopping() && r.holdSeal(request.Header, request.Nonce) {

@@ -68,6 +68,14 @@ func (h *Host) recordProcess(p *peer, header *nodepb.RaftHeader) {
 	}
 }
 
+// recordStop notes the orderly stop of the peer's process with processID, unless recordProcess has seen another one since.
+func (p *peer) recordStop(processID uint64) {
+	stopTime := new(time.Now())
+	if p.stopTime.Store(stopTime); p.processID.Load() != processID {
+		p.stopTime.CompareAndSwap(stopTime, nil)
+	}
+}
+
 // recordHeader notes the incarnations in a header.
 func (h *Host) recordHeader(header *nodepb.RaftHeader) error {
 	h.incarnations.record(map[uint64]uint64{header.FromStoreId: header.Incarnation})
