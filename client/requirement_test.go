@@ -47,7 +47,8 @@ func TestLargestRequirementsFitTheirMessages(t *testing.T) {
 	}
 	requirement, err := client.NewRequirement(scopes, "")
 	require.NoError(t, err)
-	c := startMockCluster(t, "a").openClient(t)
+	// The last check waits for 32 MiB of requests, which can outlast testTimeout under the race detector.
+	c := startMockCluster(t, "a").openClient(t, func(options *client.Options) { options.CheckTimeout = 10 * testTimeout })
 	var checks sync.WaitGroup
 	for range 2000 {
 		checks.Add(1)

@@ -210,8 +210,13 @@ func TestBlockedHandlerQueuesABoundedAmount(t *testing.T) {
 		<-t.Context().Done()
 		return nil
 	})
-	for deadline := time.Now().Add(linkTestTimeout); stream.Context().Err() == nil && time.Now().Before(deadline); {
-		if !TrySend(stream.Context(), wrapperspb.Bytes(make([]byte, 900)), 0) {
+	// maxSentBytes exceeds what the inbox and the sockets' buffers hold. The timeout applies to each message.
+	const maxSentBytes = 8 * maxInboxBytes
+	message, sentBytes := wrapperspb.Bytes(make([]byte, 900)), 0
+	for sendTime := time.Now(); stream.Context().Err() == nil && sentBytes < maxSentBytes && time.Since(sendTime) < linkTestTimeout; {
+		if TrySend(stream.Context(), message, 0) {
+			sendTime, sentBytes = time.Now(), sentBytes+len(message.GetValue())
+		} else {
 			time.Sleep(time.Millisecond)
 		}
 	}
