@@ -59,6 +59,8 @@ type restorePlanOutput struct {
 	ReinstatedWrites        *reinstatedWritesOutput `json:"reinstated_writes,omitempty"`
 	// RequiresAcceptance is set if the vault refuses the job without --accept-reinstated-writes.
 	RequiresAcceptance bool `json:"requires_acceptance"`
+	// UnknownPrincipals are those of --changed-by and --block that an incomplete or stale plan's history does not confirm.
+	UnknownPrincipals []string `json:"unknown_principals,omitempty"`
 	// MatchedNothing is set if ChangedBy selects no record.
 	MatchedNothing   bool `json:"matched_nothing,omitempty"`
 	listsAllAccounts bool
@@ -200,6 +202,9 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 	o.EarlierWrites.printText(output, reinstatedPrincipals, func(target timestamp) string { return "--to " + target.String() })
 	if o.RequiresAcceptance {
 		_, _ = fmt.Fprintln(output, "\nUndone writes of a blocked principal come back, or may do so. The approval requires --accept-reinstated-writes.")
+	}
+	if len(o.UnknownPrincipals) > 0 {
+		_, _ = fmt.Fprintf(output, "\nWarning: the vault found neither a write nor a token of %s; check for a typing error.\n", formatList(o.UnknownPrincipals))
 	}
 	if o.MatchedNothing {
 		_, _ = fmt.Fprintln(output, "\nWarning: nothing matched; check the principal, the range and the time.")

@@ -135,14 +135,10 @@ func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMetho
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, principal := range slices.Concat(registry.ListChangedByPrincipals(request.GetSpecification()), listVerifiableBlocks(request, plan)) {
-		if plan.GetUndoneWrites()[principal] > 0 || plan.GetStaleSince() != nil {
-			continue
-		} else if err := source.requireKnownPrincipal(ctx, s.app.timeout, principal); err != nil {
-			return nil, nil, err
-		}
-	}
 	output = newRestorePlanOutput(request, plan)
+	if output.UnknownPrincipals, err = s.checkPrincipals(ctx, source, request.GetSpecification(), plan); err != nil {
+		return nil, nil, err
+	}
 	output.EarlierWrites = findEarlierWrites(ctx, source, s.vault, request.GetSpecification())
 	accounts := newPrincipalAccounts(source, s.app.timeout)
 	accounts.load(ctx, slices.Collect(maps.Keys(plan.GetUndoneWrites())))
@@ -150,12 +146,22 @@ func (s *restoreSession) reviewRestoreWith(ctx context.Context, method planMetho
 	return plan, output, nil
 }
 
-// listVerifiableBlocks returns the blocked principals, unless the history lacks entries that may name them. The job then needs an acceptance.
-func listVerifiableBlocks(request *vaultv1.PlanRestoreRequest, plan *vaultv1.RestorePlan) []string {
-	if plan.GetHistoryIncomplete() {
-		return nil
+// checkPrincipals refuses a principal of specification that source does not know. If plan lacks entries after the target time,
+// which may name such principals, it returns them instead. A job with a block then needs an acceptance.
+func (s *restoreSession) checkPrincipals(ctx context.Context, source *vaultClient, specification *tessalyv1.RestoreSpecification, plan *vaultv1.RestorePlan,
+) (unknown []string, err error) {
+	for _, principal := range slices.Concat(registry.ListChangedByPrincipals(specification), specification.GetBlockedPrincipals()) {
+		if plan.GetUndoneWrites()[principal] > 0 || slices.Contains(unknown, principal) {
+			continue
+		}
+		if _, err := source.checkPrincipal(ctx, s.app.timeout, principal); err != nil {
+			if !plan.GetHistoryIncomplete() && plan.GetStaleSince() == nil {
+				return nil, err
+			}
+			unknown = append(unknown, principal)
+		}
 	}
-	return request.GetSpecification().GetBlockedPrincipals()
+	return unknown, nil
 }
 
 // openRestore names the job in an error that leaves the outcome unknown.

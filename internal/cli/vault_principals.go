@@ -72,11 +72,19 @@ func (p *principalAccounts) findAccounts(ctx context.Context, principals []strin
 	return maps.Clone(accounts)
 }
 
-// requireKnownPrincipal refuses a principal that is no archived token and has no archived write, because a command that
-// selects by it would succeed and do nothing. It accepts one if no copy with a complete history answers.
+// requireKnownPrincipal is checkPrincipal, but accepts the principal if no copy with a complete history answers.
 func (c *vaultClient) requireKnownPrincipal(ctx context.Context, timeout time.Duration, principal string) error {
-	var isUnknown atomic.Bool
-	_, err := callFirstCopy(ctx, c, timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (none struct{}, err error) {
+	if isConclusive, err := c.checkPrincipal(ctx, timeout, principal); isConclusive {
+		return err
+	}
+	return nil
+}
+
+// checkPrincipal fails unless the principal is an archived token or has an archived write, because a command that selects by
+// it would succeed and do nothing. isConclusive reports whether a copy with a complete history lacks it.
+func (c *vaultClient) checkPrincipal(ctx context.Context, timeout time.Duration, principal string) (isConclusive bool, err error) {
+	var isUnknown, isHistoryComplete atomic.Bool
+	_, err = callFirstCopy(ctx, c, timeout, func(ctx context.Context, connection grpc.ClientConnInterface) (none struct{}, err error) {
 		found, err := vaultv1.NewEventServiceClient(connection).FindPrincipalAccounts(ctx, &vaultv1.FindPrincipalAccountsRequest{Principals: []string{principal}})
 		if err != nil || len(found.GetAccounts()) > 0 {
 			return none, err
@@ -87,13 +95,18 @@ func (c *vaultClient) requireKnownPrincipal(ctx context.Context, timeout time.Du
 		if err != nil || len(timeline.GetSeries()) > 0 {
 			return none, err
 		}
-		isUnknown.CompareAndSwap(false, !timeline.GetHasGap())
+		isHistoryComplete.CompareAndSwap(false, !timeline.GetHasGap())
+		isUnknown.Store(true)
 		return none, errUnknownPrincipal
 	})
-	if err == nil || !isUnknown.Load() {
-		return nil
+	switch {
+	case err == nil:
+		return false, nil
+	case isUnknown.Load():
+		return isHistoryComplete.Load(), withExitCode(exitFailure, fmt.Errorf("nothing matched principal=%s: %w; check for a typing error", principal, errUnknownPrincipal))
+	default:
+		return false, fmt.Errorf("look up principal=%s: %w", principal, err)
 	}
-	return withExitCode(exitFailure, fmt.Errorf("nothing matched principal=%s: %w; check for a typing error", principal, errUnknownPrincipal))
 }
 
 func (p *principalAccounts) get(principal string) string { return p.accounts[principal] }

@@ -10,6 +10,7 @@ import { createElement, createTable, describePrincipal } from './dom.mjs';
  */
 /**
  * @typedef {Changes & {job_id?: string, legitimate_tokens_removed: number, regranted_admin_accounts: string[],
+ *   unknown_principals?: string[],
  *   principal_accounts?: Record<string, string>, history_incomplete: boolean, stale_since: string | null, requires_acceptance?: boolean,
  *   reinstated_writes?: {counts: Record<string, number>, undo_time: string}, earlier_writes?: {undo_time: string | null}}} Plan
  */
@@ -55,6 +56,7 @@ function listWarnings(plan) {
     adminAccounts.length > 0 && `These admin accounts regain access: ${adminAccounts.join(', ')}.`,
     reinstated && `Undone writes of ${Object.keys(reinstated.counts).join(', ')} come back. Restore to ${reinstated.undo_time} to avoid that.`,
     earlier?.undo_time && `The named principals also wrote earlier. Restore to ${earlier.undo_time} to undo that too.`,
+    plan.unknown_principals && `The vault found neither a write nor a token of ${plan.unknown_principals.join(', ')}. Check for a typing error.`,
     plan.history_incomplete && 'The vault lacks some entries after the target time, so it may miss writers.',
     plan.history_incomplete && plan.job_id && 'The list may include writes after the opening, which the job keeps.',
     plan.stale_since && `The vault cannot reach the cluster, so the plan omits the writes after ${plan.stale_since}.`,
