@@ -26,8 +26,14 @@ So does a token of the target time that names no scope, if a kept write adds one
 | Follow `replacement_id` through the revocation rows | The chain has no bound, and the sweep breaks it an hour after an expiry. |
 | **Link the original to its last replacement in the job's rows** | Chosen. A step reads a constant number of rows. |
 
-A comparison with the live rows has no step for an original that was deleted or swept after the fence. It has one for the replacement, so a second row links back. The store then cannot tell whether the target time had the original,
-and removes the replacement if it gains.
+A comparison with the live rows has no step for an original that was deleted or swept after the fence. It has one for the replacement, so a second row links back. The store cannot tell whether the target time had the original.
+
+| Option | Result |
+|---|---|
+| Remove the replacement whenever it gains | Built first. It [removed legitimate replacements](bug-restore-removed-a-legitimate-replacement.md). |
+| Keep it if the original was created before the target time | Unsafe. The original may have been deleted before that time, and recreated by a later restore with its creation sequence. |
+| Keep it if the original's revision precedes the target time | Safe, but a write to the original's document would still lose the replacement. |
+| **The replacement's row names the original, and the vault looks that up at the target time** | Chosen. It is exact, so both ways of comparing give the same result. |
 
 ## Recreated parents
 
@@ -38,7 +44,7 @@ and removes the replacement if it gains.
 | Every token without scopes stays deleted after an added scope | One deployment during a job would keep an account's ordinary tokens deleted. |
 | **Only if the account was written between the issuance and the target time** | Chosen. Otherwise no scope was withdrawn, so no descendant names one. It needs no read. |
 
-None of the options was timed, and only the chosen ones were built.
+None of the options was timed, and only the chosen ones and the one marked so were built.
 
 **Test.** `TestRestoreStepGrantsNoNewAccess` checks the rule after every step of random histories, with both ways of comparing. With the fix for rotations, for document writes or for parents taken out, it failed after 20, 49 and 70 histories.
 With all three it passed 5,000. Two existing tests had required that a document write keeps a later token without scopes while its account regains one, and now require the rule.

@@ -812,8 +812,10 @@ type TokenRemoval struct {
 	TokenId    []byte                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The scopes that the token's account had at the target time, and lacks in the compared state.
 	RegainedScopes []string `protobuf:"bytes,3,rep,name=regained_scopes,json=regainedScopes,proto3" json:"regained_scopes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The token's TokenRow.fenced_original_id, if regained_scopes is not empty and that token existed at the target time.
+	TargetOriginalId []byte `protobuf:"bytes,4,opt,name=target_original_id,json=targetOriginalId,proto3" json:"target_original_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenRemoval) Reset() {
@@ -863,6 +865,13 @@ func (x *TokenRemoval) GetTokenId() []byte {
 func (x *TokenRemoval) GetRegainedScopes() []string {
 	if x != nil {
 		return x.RegainedScopes
+	}
+	return nil
+}
+
+func (x *TokenRemoval) GetTargetOriginalId() []byte {
+	if x != nil {
+		return x.TargetOriginalId
 	}
 	return nil
 }
@@ -1079,12 +1088,13 @@ const file_internal_nodepb_restore_proto_rawDesc = "" +
 	"\x0frestore_account\x18\x04 \x01(\v2#.tessaly.node.v1.AccountRestorationH\x00R\x0erestoreAccount\x12H\n" +
 	"\rrestore_token\x18\x05 \x01(\v2!.tessaly.node.v1.TokenRestorationH\x00R\frestoreToken\x12!\n" +
 	"\fblocked_uids\x18\x06 \x03(\x06R\vblockedUidsB\b\n" +
-	"\x06action\"s\n" +
+	"\x06action\"\xa1\x01\n" +
 	"\fTokenRemoval\x12\x1f\n" +
 	"\vaccount_uid\x18\x01 \x01(\x06R\n" +
 	"accountUid\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\fR\atokenId\x12'\n" +
-	"\x0fregained_scopes\x18\x03 \x03(\tR\x0eregainedScopes\"u\n" +
+	"\x0fregained_scopes\x18\x03 \x03(\tR\x0eregainedScopes\x12,\n" +
+	"\x12target_original_id\x18\x04 \x01(\fR\x10targetOriginalId\"u\n" +
 	"\x12AccountRestoration\x121\n" +
 	"\x03row\x18\x01 \x01(\v2\x1f.tessaly.logentry.v1.AccountRowR\x03row\x12\x1f\n" +
 	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01B\v\n" +

@@ -644,6 +644,8 @@ type TokenRow struct {
 	AncestorIds [][]byte `protobuf:"bytes,12,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	// The created sequence of the oldest ancestor other than a federation rule, or zero.
 	AncestorSequence uint64 `protobuf:"varint,13,opt,name=ancestor_sequence,json=ancestorSequence,proto3" json:"ancestor_sequence,omitempty"`
+	// FencedRotationRow.original_id, if a rotation created the token during a restore job. The vault reads it from the live rows.
+	FencedOriginalId []byte `protobuf:"bytes,14,opt,name=fenced_original_id,json=fencedOriginalId,proto3" json:"fenced_original_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *TokenRow) GetAncestorSequence() uint64 {
 		return x.AncestorSequence
 	}
 	return 0
+}
+
+func (x *TokenRow) GetFencedOriginalId() []byte {
+	if x != nil {
+		return x.FencedOriginalId
+	}
+	return nil
 }
 
 // TokenMarkerRow records that an ID was issued, and to which account.
@@ -1976,7 +1985,7 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\x03R\n" +
 	"createTime\x12\x1f\n" +
 	"\vupdate_time\x18\a \x01(\x03R\n" +
-	"updateTime\"\xf8\x03\n" +
+	"updateTime\"\xa6\x04\n" +
 	"\bTokenRow\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x1c\n" +
 	"\taudiences\x18\x02 \x03(\tR\taudiences\x124\n" +
@@ -1992,7 +2001,8 @@ const file_internal_core_logentry_entry_proto_rawDesc = "" +
 	" \x01(\bR\fclientSecret\x12'\n" +
 	"\x0ffederation_rule\x18\v \x01(\fR\x0efederationRule\x12!\n" +
 	"\fancestor_ids\x18\f \x03(\fR\vancestorIds\x12+\n" +
-	"\x11ancestor_sequence\x18\r \x01(\x04R\x10ancestorSequence\"\x95\x01\n" +
+	"\x11ancestor_sequence\x18\r \x01(\x04R\x10ancestorSequence\x12,\n" +
+	"\x12fenced_original_id\x18\x0e \x01(\fR\x10fencedOriginalId\"\x95\x01\n" +
 	"\x0eTokenMarkerRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vaccount_uid\x18\x02 \x01(\x06R\n" +

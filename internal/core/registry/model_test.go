@@ -57,8 +57,6 @@ type model struct {
 	issuanceRevisions map[string]uint64
 	// originals maps each replacement since the last fence to the token from before it with which its rotations began.
 	originals map[string]string
-	// hasActualToken decides the one case in which the result depends on how the vault compares the states.
-	hasActualToken func(id string) bool
 }
 
 func newModel() *model {
@@ -216,15 +214,15 @@ func (m *model) applyRevocation(operation *tessalyv1.Operation) {
 }
 
 // restoreName returns one name to target, except for what was written after the fence.
-func (m *model) restoreName(name string, target modelState, now time.Time) {
+func (m *model) restoreName(name string, target modelState) {
 	live, restored := m.accounts[name], target.accounts[name]
 	if m.written[name] && live.uid != restored.uid {
 		if restored.uid == 0 && m.fencedUIDs[name] == 0 {
-			m.restoreTokens(name, target, now)
+			m.restoreTokens(name, target)
 		}
 		return
 	}
-	m.restoreTokens(name, target, now)
+	m.restoreTokens(name, target)
 	if restored.uid == 0 {
 		delete(m.accounts, name)
 		return
@@ -248,12 +246,12 @@ func (m *model) restoreName(name string, target modelState, now time.Time) {
 }
 
 // restoreTokens covers every UID that the name has had.
-func (m *model) restoreTokens(name string, target modelState, now time.Time) {
+func (m *model) restoreTokens(name string, target modelState) {
 	live, restored := m.accounts[name], target.accounts[name]
 	// Of any two lists of the test, one includes the other.
 	areScopesKept := live.uid == restored.uid && m.written[name+" scopes"]
 	regainsScope, isAddedScopeKept := !areScopesKept && len(restored.scopes) > len(live.scopes), areScopesKept && len(live.scopes) > len(restored.scopes)
-	m.removeReplacements(name, target, regainsScope, now)
+	m.removeReplacements(name, target, regainsScope)
 	for id, owner := range m.owners {
 		if owner.name != name || m.written[id] {
 			continue
@@ -277,14 +275,13 @@ func (m *model) restoreTokens(name string, target modelState, now time.Time) {
 }
 
 // removeReplacements removes the last replacement of each token that target lacks, if the account regains a scope.
-func (m *model) removeReplacements(name string, target modelState, regainsScope bool, now time.Time) {
+func (m *model) removeReplacements(name string, target modelState, regainsScope bool) {
 	for id, original := range m.originals {
 		owner := m.owners[id]
 		if original == "" || !regainsScope || owner.name != name || owner.uid != target.accounts[name].uid || m.rotatedTokens[id] {
 			continue
 		}
-		_, existed := target.tokens[original]
-		if _, isLive := m.tokens[original]; !existed || (!isLive || m.maySweep(original, now)) && !m.hasActualToken(id) {
+		if _, existed := target.tokens[original]; !existed {
 			delete(m.tokens, id)
 		}
 	}

@@ -144,13 +144,13 @@ func (c *comparison) runRestore(t *rapid.T) {
 		require.Nil(t, c.applySteps(jobID, steps[start:end]...).GetError())
 		current := steps[end-1].GetAccount()
 		for ; pendingNames[0] < current; pendingNames = pendingNames[1:] {
-			c.model.restoreName(pendingNames[0], target.state, c.Now)
+			c.model.restoreName(pendingNames[0], target.state)
 		}
 		c.checkIntermediateAccess(current, target.state)
 		c.runConcurrentWrites(t, current)
 	}
 	for _, name := range pendingNames {
-		c.model.restoreName(name, target.state, c.Now)
+		c.model.restoreName(name, target.state)
 	}
 	require.Nil(t, c.finishJob(jobID).GetError())
 	require.Zero(t, c.Rows.Count(logentry.KindFencedWrite)+c.Rows.Count(logentry.KindRestoreFences))
@@ -172,7 +172,7 @@ func (c *comparison) runConcurrentWrites(t *rapid.T, excludedName string) {
 func (c *comparison) checkIntermediateAccess(name string, target modelState) {
 	restored := *c.model
 	restored.modelState = c.model.clone()
-	restored.restoreName(name, target, c.Now)
+	restored.restoreName(name, target)
 	for _, id := range c.ids[name] {
 		if c.getToken(id).GetState() == stateActive {
 			scopes := c.getAccount(name).GetScopes()
@@ -230,7 +230,6 @@ func (c *comparison) checkNothingLeaks() {
 func TestHistoryEqualsReferenceModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{fixture: newFixture(t), model: newModel(), ids: map[string][]string{}}
-		c.model.hasActualToken = func(id string) bool { return c.getToken(id) != nil }
 		c.ApplyLag = rapid.IntRange(0, 3).Draw(t, "apply_lag")
 		c.stepSweep()
 		c.checkRecords(t)

@@ -129,22 +129,24 @@ func buildFencedIssuanceKey(fence *logentry.RestoreFence, name string, uid uint6
 	return logentry.FencedWriteKey(fence.GetSequence(), logentry.OwnerKey(logentry.KindToken, name, uid))
 }
 
-// recordFencedRotation lets the step that removes a token from before the fence find its last replacement.
-func (t *transaction) recordFencedRotation(old *tokenRecord, replacementID token.ID) {
+// recordFencedRotation lets the step that removes a token from before the fence find its last replacement. It returns the
+// replacement's TokenRow.FencedOriginalId.
+func (t *transaction) recordFencedRotation(old *tokenRecord, replacementID token.ID) []byte {
 	fence := t.findFence(old.account)
 	if fence == nil {
-		return
+		return nil
 	}
 	originalID := old.id
 	if old.row.GetCreatedSequence() > fence.GetSequence() {
 		earlierID := t.getFencedRotation(fence, old, old.id).GetOriginalId()
 		if len(earlierID) != token.IDSize {
-			return
+			return nil
 		}
 		originalID = token.ID(earlierID)
 	}
 	t.putRow(buildFencedRotationKey(fence, old, originalID), &logentry.FencedRotationRow{ReplacementId: replacementID[:]})
 	t.putRow(buildFencedRotationKey(fence, old, replacementID), &logentry.FencedRotationRow{OriginalId: originalID[:]})
+	return originalID[:]
 }
 
 // getFencedRotation returns the row of an ID with the account and UID of owner. It is empty if there is none.

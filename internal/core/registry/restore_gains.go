@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -63,7 +64,8 @@ func (a *stepApplier) removeGainingReplacement(action *nodepb.TokenRemoval) {
 	record := &tokenRecord{id: token.ID(action.GetTokenId()), account: a.name, uid: action.GetAccountUid(), row: new(logentry.TokenRow)}
 	rotation := a.getFencedRotation(a.fence, record, record.id)
 	// A comparison with the live rows has a step for each replacement, but none for an original that is gone.
-	if originalID := rotation.GetOriginalId(); len(originalID) == token.IDSize && !a.hasToken(record.uid, token.ID(originalID)) {
+	originalID := rotation.GetOriginalId()
+	if len(originalID) == token.IDSize && !bytes.Equal(originalID, action.GetTargetOriginalId()) && !a.hasToken(record.uid, token.ID(originalID)) {
 		rotation = a.getFencedRotation(a.fence, record, token.ID(originalID))
 	}
 	if len(rotation.GetReplacementId()) != token.IDSize {

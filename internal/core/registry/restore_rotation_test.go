@@ -45,6 +45,8 @@ func TestRestoreRemovesOnlyReplacementsOfLaterTokensThatGainAScope(t *testing.T)
 		"deleted original":         {scopes: []string{"transfer"}, isOriginalDeleted: true, isRemoved: true},
 		"remaining scope":          {scopes: []string{"read"}},
 		"token of the target time": {scopes: []string{"transfer"}, isOfTargetTime: true},
+
+		"deleted original of the target time": {scopes: []string{"transfer"}, isOfTargetTime: true, isOriginalDeleted: true},
 	} {
 		for _, comparesLiveRows := range []bool{false, true} {
 			f := newFixture(t)

@@ -222,7 +222,7 @@ func (e *evaluator) replaceToken(old *tokenRecord, request *tessalyv1.RotateToke
 	}
 	document, _ := e.getValue(old.buildKey(logentry.KindTokenDocument))
 	e.putRow(logentry.IDKey(logentry.KindTokenRevocation, old.id), &logentry.RevocationRow{Sequence: e.Sequence, ReplacementId: id[:]})
-	e.recordFencedRotation(old, id)
+	old.row.FencedOriginalId = e.recordFencedRotation(old, id)
 	old.row.Imported, old.row.LifetimeSeconds = false, cmp.Or(uint32(request.GetTtl().GetSeconds()), request.GetLifetimeSeconds())
 	e.createToken(&tokenRecord{id: id, account: old.account, uid: old.uid, row: old.row}, e.Sequence, document)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN, name: old.account, uid: old.uid, hasRevision: true}, nil

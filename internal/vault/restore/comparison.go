@@ -29,7 +29,7 @@ type rowChange struct {
 	// target is the row at the target time, or nil if it was absent.
 	target *history.Version
 	isLive bool
-	// liveValue is meaningful for accounts only.
+	// liveValue is meaningful for accounts and tokens only.
 	liveValue []byte
 	differs   bool
 	// liveOperation and livePrincipal wrote the live row. They are empty if that is unknown.

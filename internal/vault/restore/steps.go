@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -68,7 +69,12 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 			}
 			message := account.newMessage()
 			message.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: removal}
-			err = emit(step{message: message, change: change})
+			if len(removal.GetRegainedScopes()) > 0 {
+				removal.TargetOriginalId, err = c.findTargetOriginal(ctx, account.name, change)
+			}
+			if err == nil {
+				err = emit(step{message: message, change: change})
+			}
 		}
 		if err != nil {
 			return err
@@ -79,6 +85,23 @@ func (c *comparison) emitSteps(ctx context.Context, account *accountChanges, emi
 		return err
 	}
 	return c.emitTokenSteps(ctx, account, emit)
+}
+
+// findTargetOriginal returns the TokenRow.FencedOriginalId of a live token if that token existed at the target time, and otherwise nil.
+func (c *comparison) findTargetOriginal(ctx context.Context, name string, change *rowChange) ([]byte, error) {
+	var row logentry.TokenRow
+	if err := row.UnmarshalVT(change.liveValue); err != nil {
+		return nil, fmt.Errorf("%w: decode live row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
+	}
+	id := row.GetFencedOriginalId()
+	if len(id) != token.IDSize {
+		return nil, nil
+	}
+	_, found, err := c.shard.GetVersion(ctx, logentry.TokenKey(logentry.KindToken, name, change.key.UID, token.ID(id)), c.targetSequence)
+	if err != nil || !found {
+		return nil, err
+	}
+	return id, nil
 }
 
 func (a *accountChanges) newMessage() *nodepb.RestoreStep {

@@ -224,3 +224,33 @@ func TestPacerDelaysOnlyWhileIngestIsCatchingUp(t *testing.T) {
 	require.Zero(t, computeDelay(2, time.Hour))
 	require.Equal(t, maxBatchDelay, computeDelay(3, time.Hour))
 }
+
+func TestRemovalNamesOnlyAnOriginalOfTheTargetTime(t *testing.T) {
+	uid, ids := token.BuildUID(token.SlotOf("a"), 1<<20), testTokenIDs["a"]
+	encodeRow := func(row interface{ MarshalVT() ([]byte, error) }) []byte {
+		value, err := row.MarshalVT()
+		require.NoError(t, err)
+		return value
+	}
+	buildTokenKey := func(index int) string { return string(logentry.TokenKey(logentry.KindToken, "a", uid, ids[index])) }
+	accountKey := string(logentry.NameKey(logentry.KindAccount, "a"))
+	target := registrytest.Rows{
+		accountKey:       encodeRow(&logentry.AccountRow{Uid: uid, Scopes: []string{"transfer"}}),
+		buildTokenKey(0): encodeRow(&logentry.TokenRow{Revision: 1}),
+	}
+	current := registrytest.Rows{
+		accountKey:       encodeRow(&logentry.AccountRow{Uid: uid}),
+		buildTokenKey(2): encodeRow(&logentry.TokenRow{FencedOriginalId: ids[0][:]}),
+		buildTokenKey(3): encodeRow(&logentry.TokenRow{FencedOriginalId: ids[1][:]}),
+	}
+	shard, targetTime := archiveStates(t, target, current)
+	leader := &mockLeader{rows: current, streamErr: io.EOF}
+	require.NoError(t, newTestTransfer(t, shard, targetTime, leader, true).run(t.Context(), ""))
+	originals := map[token.ID][]byte{}
+	for _, step := range leader.steps {
+		if removal := step.GetRemoveToken(); removal != nil {
+			originals[token.ID(removal.GetTokenId())] = removal.GetTargetOriginalId()
+		}
+	}
+	require.Equal(t, map[token.ID][]byte{ids[2]: ids[0][:], ids[3]: nil}, originals)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -37,9 +38,16 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 			document := compareDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, account.GetUid()))
 			step.Action = &nodepb.RestoreStep_RestoreAccount{RestoreAccount: &nodepb.AccountRestoration{Row: account, Document: document}}
 		case !existed:
-			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: &nodepb.TokenRemoval{
+			removal := &nodepb.TokenRemoval{
 				AccountUid: key.UID, TokenId: key.TokenID[:], RegainedScopes: registry.ListRegainedScopes(decodeAccount(t, current, name), account, key.UID),
-			}}
+			}
+			row := new(logentry.TokenRow)
+			require.NoError(t, row.UnmarshalVT(current[encoded]))
+			if id := row.GetFencedOriginalId(); len(id) > 0 && len(removal.GetRegainedScopes()) > 0 &&
+				target[string(logentry.TokenKey(logentry.KindToken, name, key.UID, token.ID(id)))] != nil {
+				removal.TargetOriginalId = id
+			}
+			step.Action = &nodepb.RestoreStep_RemoveToken{RemoveToken: removal}
 		default:
 			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 			require.NoError(t, row.UnmarshalVT(value))
