@@ -7,10 +7,10 @@ The job kept that write and recreated the parent, so the token got a scope that 
 
 **Cause.** `recreateToken` checked the withdrawn scopes of the recreated row only. A descendant whose row still exists has no step.
 
-**Fix.** A descendant of a token that names scopes has only some of those, so that check already covered it. For a token that names none, the step now carries the account's scopes at the target time, if the account was written
-between the token's issuance and that time. The token stays deleted if a kept write has added another scope, and the report lists it. [The rule and its alternatives](restore-gains-no-access.md) has the design.
+**Fix.** A descendant of a token that names scopes has only some of those, so that check already covered it. For a token that names none, the step now carries the scopes that its descendants named at the target time and that
+the account lacked. The token stays deleted if a kept write has added one of them, and the report lists it. [The rule and its alternatives](restore-gains-no-access.md) has the design.
 
 **Tests.** `TestRecreatedParentGivesItsChildNoScopeOfAKeptWrite` failed before the fix, and `TestAddedScopeKeepsNoTokenDeletedThatCannotHaveAChildWithIt` is its control. On three stores and three vault copies, the child now stays `UNKNOWN`,
 and without the write it returns without the scope.
 
-**Cost.** The rule is conservative: such a token stays deleted even if it has no descendant. A second restore brings it back. Its step is longer by the account's scopes, on the wire only. This was not timed.
+**Cost.** The vault scans the tokens of an account that may have such a parent, which took about 50 ms for 40,000 tokens. A second restore brings back a parent that stayed deleted.

@@ -39,12 +39,24 @@ A comparison with the live rows has no step for an original that was deleted or 
 
 | Option | Result |
 |---|---|
-| The vault scans the account's tokens for descendants | Exact, but every restore would pay for a write that the vault cannot know of. |
+| **The vault scans the account's tokens for descendants** | Chosen in the end. It was first rejected, because a restore pays for a write that the vault cannot know of. |
 | The store scans them | Unbounded work in the write path, and a scan omits unapplied entries. |
 | Every token without scopes stays deleted after an added scope | One deployment during a job would keep an account's ordinary tokens deleted. |
-| **Only if the account was written between the issuance and the target time** | Chosen. Otherwise no scope was withdrawn, so no descendant names one. It needs no read. |
+| Only if the account was written between the issuance and the target time | Built first, because it needs no read. It was wrong: it also kept a token without descendants deleted. |
 
-None of the options was timed, and only the chosen ones and the one marked so were built.
+The fault test found that error. In `TestSeededFaults/processes`, the checker `restore_result` reported that a restore had not recreated a deleted token. The reference model had been given the same approximation, and the property
+test checks only that no access is gained, so both passed. `TestAddedScopeKeepsNoChildlessTokenDeleted` failed before the scan was added.
+
+The earlier condition now selects the candidates: deleted tokens that name no scope, are not imported, and whose account was written between their issuance and the target time. At an account's first candidate, the vault scans that
+account's token rows at the target time, with either way of comparing. The candidate's `withdrawn_scopes` then lists the scopes that its descendants name and the account lacked.
+
+- **Time.** The plan, the transfer and an early pass each scan such an account once, and read no document. 40,000 tokens, half of them children with a withdrawn scope, took 47 to 58 ms in five scans of a local index on a busy
+  machine. A whole restore was not timed, nor was a scan of index files in the object store.
+- **Memory.** The index has only the tokens that have such a descendant, and at most 65,536 of them. Beyond that, the account is scanned again for each further 32,768 or more.
+- **Step size.** A step lists at most 64 scopes of descendants. With more, it carries `target_scopes`, and any added application scope keeps the token deleted. An unbounded list could exceed the size of a batch and fail the job.
+- **Which descendants count.** All of the target time do, also revoked ones, except those that the expiry watermark has passed. One that was deleted since counts because its step can precede both the write and its parent's step.
+
+No other option in this file was timed, and only the chosen ones and those marked so were built.
 
 **Test.** `TestRestoreStepGrantsNoNewAccess` checks the rule after every step of random histories, with both ways of comparing. With the fix for rotations, for document writes or for parents taken out, it failed after 20, 49 and 70 histories.
 With all three it passed 5,000. Two existing tests had required that a document write keeps a later token without scopes while its account regains one, and now require the rule.

@@ -942,9 +942,9 @@ type TokenRestoration struct {
 	AccountUid uint64 `protobuf:"fixed64,4,opt,name=account_uid,json=accountUid,proto3" json:"account_uid,omitempty"`
 	// The account of target_uid was disabled at the target time.
 	TargetDisabled bool `protobuf:"varint,5,opt,name=target_disabled,json=targetDisabled,proto3" json:"target_disabled,omitempty"`
-	// The scopes that the token names, and that this account lacked at the target time.
+	// The scopes that the token or one of its descendants names, and that this account lacked at the target time.
 	WithdrawnScopes []string `protobuf:"bytes,6,rep,name=withdrawn_scopes,json=withdrawnScopes,proto3" json:"withdrawn_scopes,omitempty"`
-	// The scopes of the token's account at the target time. Set if the token names none, and a descendant may name another one.
+	// The scopes of the token's account at the target time. Set only if its descendants name too many withdrawn scopes to list.
 	TargetScopes  *v1.ScopeList `protobuf:"bytes,7,opt,name=target_scopes,json=targetScopes,proto3" json:"target_scopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,8 +18,6 @@ type modelAccount struct {
 	scopes   []string
 	disabled bool
 	document string
-	// revision is the actual one at the last checkpoint.
-	revision uint64
 }
 
 func (a modelAccount) isWithin(other modelAccount) bool {
@@ -53,8 +51,6 @@ type model struct {
 	written map[string]bool
 	// fencedUIDs holds the UID of each name at the last fence.
 	fencedUIDs map[string]uint64
-	// issuanceRevisions holds the actual revision with which each token was created.
-	issuanceRevisions map[string]uint64
 	// originals maps each replacement since the last fence to the token from before it with which its rotations began.
 	originals map[string]string
 }
@@ -64,7 +60,7 @@ func newModel() *model {
 		modelState: modelState{map[string]modelAccount{}, map[string]string{}},
 		owners:     map[string]modelOwner{}, uidsByName: map[string][]uint64{},
 		revokedUIDs: map[uint64]bool{}, revokedTokens: map[string]bool{}, written: map[string]bool{}, fencedUIDs: map[string]uint64{},
-		issuanceRevisions: map[string]uint64{}, originals: map[string]string{}, rotatedTokens: map[string]bool{},
+		originals: map[string]string{}, rotatedTokens: map[string]bool{},
 	}
 }
 
@@ -101,7 +97,7 @@ func (m *model) getTokenState(id string) tessalyv1.RecordState {
 }
 
 // applyOperation returns the expected outcome of an operation. From the actual result it takes only a
-// new UID, a token's revision, and whether the sweep has removed an invalid token.
+// new UID, and whether the sweep has removed an invalid token.
 func (m *model) applyOperation(operation *tessalyv1.Operation, actual *tessalyv1.WriteResult, now time.Time) tessalyv1.ErrorReason {
 	switch kind := operation.GetKind().(type) {
 	case *tessalyv1.Operation_CreateAccount:
@@ -121,7 +117,7 @@ func (m *model) applyOperation(operation *tessalyv1.Operation, actual *tessalyv1
 		delete(m.accounts, name)
 		m.written[name] = true
 	case *tessalyv1.Operation_IssueToken:
-		return m.issueToken(kind.IssueToken.GetAccount(), kind.IssueToken.GetTokenId(), "", actual)
+		return m.issueToken(kind.IssueToken.GetAccount(), kind.IssueToken.GetTokenId(), "")
 	case *tessalyv1.Operation_RotateToken:
 		return m.rotateToken(kind.RotateToken, actual, now)
 	case *tessalyv1.Operation_UpdateToken:
@@ -167,7 +163,7 @@ func (m *model) updateAccount(request *tessalyv1.UpdateAccountRequest) tessalyv1
 	return committed
 }
 
-func (m *model) issueToken(name, id, document string, actual *tessalyv1.WriteResult) tessalyv1.ErrorReason {
+func (m *model) issueToken(name, id, document string) tessalyv1.ErrorReason {
 	switch _, isIssued := m.owners[id]; {
 	case m.getAccountState(name) == stateAbsent:
 		return notFound
@@ -179,7 +175,7 @@ func (m *model) issueToken(name, id, document string, actual *tessalyv1.WriteRes
 		return failedPrecondition
 	}
 	m.tokens[id], m.owners[id] = document, modelOwner{name, m.accounts[name].uid}
-	m.written[id], m.issuanceRevisions[id] = true, actual.GetRevision()
+	m.written[id] = true
 	return committed
 }
 
@@ -195,7 +191,7 @@ func (m *model) rotateToken(request *tessalyv1.RotateTokenRequest, actual *tessa
 	if m.originals[request.GetNewTokenId()] = id; m.written[id] {
 		m.originals[request.GetNewTokenId()] = m.originals[id]
 	}
-	return m.issueToken(m.owners[id].name, request.GetNewTokenId(), m.tokens[id], actual)
+	return m.issueToken(m.owners[id].name, request.GetNewTokenId(), m.tokens[id])
 }
 
 func (m *model) applyRevocation(operation *tessalyv1.Operation) {
@@ -250,7 +246,7 @@ func (m *model) restoreTokens(name string, target modelState) {
 	live, restored := m.accounts[name], target.accounts[name]
 	// Of any two lists of the test, one includes the other.
 	areScopesKept := live.uid == restored.uid && m.written[name+" scopes"]
-	regainsScope, isAddedScopeKept := !areScopesKept && len(restored.scopes) > len(live.scopes), areScopesKept && len(live.scopes) > len(restored.scopes)
+	regainsScope := !areScopesKept && len(restored.scopes) > len(live.scopes)
 	m.removeReplacements(name, target, regainsScope)
 	for id, owner := range m.owners {
 		if owner.name != name || m.written[id] {
@@ -262,8 +258,7 @@ func (m *model) restoreTokens(name string, target modelState) {
 			continue
 		}
 		isEnableKept := m.written[name+" disabled"] && !live.disabled && live.uid == owner.uid && restored.disabled
-		mayHaveGainingChild := isAddedScopeKept && live.uid == owner.uid && restored.revision >= m.issuanceRevisions[id]
-		if _, isLive := m.tokens[id]; !isLive && (isEnableKept || mayHaveGainingChild) {
+		if _, isLive := m.tokens[id]; !isLive && isEnableKept {
 			continue
 		}
 		if existed {

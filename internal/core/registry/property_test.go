@@ -188,10 +188,6 @@ func (c *comparison) checkRecords(t *rapid.T) {
 		require.Equal(t, c.model.accounts[name].scopes, account.GetScopes(), name)
 		require.Equal(t, c.model.accounts[name].document, string(account.GetDocument()), name)
 		require.Equal(t, c.model.getAccountState(name), account.GetState(), name)
-		if expected, exists := c.model.accounts[name]; exists {
-			expected.revision = account.GetRevision()
-			c.model.accounts[name] = expected
-		}
 		for _, id := range c.ids[name] {
 			record := c.getToken(id)
 			if c.model.maySweep(id, c.Now) {

@@ -20,16 +20,36 @@ func ListRegainedScopes(live, target *logentry.AccountRow, uid uint64) []string 
 	return GetAccountAccess(live, uid).ListMissingScopes(GetAccountAccess(target, uid).Scopes)
 }
 
+// NeedsDescendantScopes reports whether a descendant of row can name a scope that neither row names nor account has. Both rows are
+// those of the target time, and account may be nil.
+func NeedsDescendantScopes(account *logentry.AccountRow, uid uint64, row *logentry.TokenRow) bool {
+	// A descendant names only scopes that its account had at some time after the issuance of row.
+	return account.GetUid() == uid && len(row.GetScopes()) == 0 && !row.GetImported() && account.GetRevision() >= row.GetCreatedSequence()
+}
+
+// AddDescendantScopes adds to the sorted set scopes those that descendant names and account lacks. The set stops growing once it has
+// more than MaxScopeCount elements, which bounds the size of a step.
+func AddDescendantScopes(scopes []string, account *logentry.AccountRow, descendant *logentry.TokenRow) []string {
+	for _, scope := range (AccountAccess{Scopes: account.GetScopes()}).ListMissingScopes(descendant.GetScopes()) {
+		if index, found := slices.BinarySearch(scopes, scope); !found && len(scopes) <= MaxScopeCount {
+			scopes = slices.Insert(scopes, index, scope)
+		}
+	}
+	return scopes
+}
+
 // BuildTokenRestoration returns the action, without its document, for a token's row and its name's account row at the target time.
-// account may be nil.
-func BuildTokenRestoration(account *logentry.AccountRow, uid uint64, id []byte, row *logentry.TokenRow) *nodepb.TokenRestoration {
+// account may be nil. descendantScopes is the result of AddDescendantScopes for all of the token's descendants at that time, if the
+// compared state lacks the token and NeedsDescendantScopes is true, and otherwise nil.
+func BuildTokenRestoration(account *logentry.AccountRow, uid uint64, id []byte, row *logentry.TokenRow, descendantScopes []string) *nodepb.TokenRestoration {
 	target := GetAccountAccess(account, uid)
 	action := &nodepb.TokenRestoration{
 		AccountUid: uid, TokenId: id, Row: row, TargetDisabled: account.GetDisabled(), WithdrawnScopes: target.ListMissingScopes(row.GetScopes()),
 	}
-	// A descendant names only scopes that its account had at some time after the issuance of row.
-	if len(row.GetScopes()) == 0 && !row.GetImported() && account.GetRevision() >= row.GetCreatedSequence() {
+	if len(descendantScopes) > MaxScopeCount {
 		action.TargetScopes = &tessalyv1.ScopeList{Scopes: target.Scopes}
+	} else {
+		action.WithdrawnScopes = append(action.WithdrawnScopes, descendantScopes...)
 	}
 	return action
 }

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
 )
 
@@ -99,6 +100,45 @@ func TestAddedScopeKeepsNoTokenDeletedThatCannotHaveAChildWithIt(t *testing.T) {
 	target := maps.Clone(f.Rows)
 	f.write(deleteToken(ids[0]), deleteToken(ids[1]))
 	require.EqualValues(t, 2, f.restoreAll(target, setScopes("a", "read", "transfer")).GetTokensRecreated())
+}
+
+func TestAddedScopeKeepsNoChildlessTokenDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a", "read", "transfer"))
+	id := f.issue("a", time.Hour)
+	f.write(setScopes("a", "read"))
+	target := maps.Clone(f.Rows)
+	f.write(deleteToken(id))
+	f.restoreAll(target, setScopes("a", "read", "transfer"))
+	require.Equal(t, stateActive, f.getToken(id).GetState())
+}
+
+func TestParentStaysDeletedOnlyIfADescendantNamesTheAddedScope(t *testing.T) {
+	for name, test := range map[string]struct {
+		withdrawnCount int
+		addedScope     string
+		isRecreated    bool
+	}{
+		"named scope":                    {withdrawnCount: 1, addedScope: "withdrawn-0"},
+		"other scope":                    {withdrawnCount: 1, addedScope: "other", isRecreated: true},
+		"other scope at the limit":       {withdrawnCount: registry.MaxScopeCount, addedScope: "other", isRecreated: true},
+		"named scope above the limit":    {withdrawnCount: registry.MaxScopeCount + 2, addedScope: "withdrawn-0"},
+		"no added scope above the limit": {withdrawnCount: registry.MaxScopeCount + 2, addedScope: "read", isRecreated: true},
+	} {
+		f := newFixture(t)
+		f.write(createAccount("a"))
+		ids := f.issueChain(func() {})
+		for index := range test.withdrawnCount {
+			scope := fmt.Sprint("withdrawn-", index)
+			f.write(setScopes("a", scope))
+			f.write(wrapRequest(&tessalyv1.IssueTokenRequest{Account: "a", TokenId: f.generateID("a", time.Hour), ParentTokenId: ids[1], Scopes: []string{scope}}))
+		}
+		f.write(setScopes("a", "read"))
+		target := maps.Clone(f.Rows)
+		f.write(deleteToken(ids[0]))
+		f.restoreAll(target, setScopes("a", test.addedScope))
+		require.Equal(t, test.isRecreated, f.getToken(ids[0]) != nil, name)
+	}
 }
 
 // Whatever clients write between its steps, a job makes only those tokens valid that were valid at the target time.

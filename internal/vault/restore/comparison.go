@@ -61,6 +61,8 @@ type comparison struct {
 	allowsUncheckedImage bool
 	// maxBufferedRows bounds the rows of one account that are held in memory.
 	maxBufferedRows int
+	// maxIndexedParents bounds a descendantIndex. It must be positive.
+	maxIndexedParents int
 }
 
 // newComparison resolves the target time on a shard. The caller must then select the later state. The error
@@ -79,7 +81,7 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 	waitForHead(ctx, shard, func(head *logentry.Position) bool { return head.GetCommitTime() >= target.UnixNano() })
 	c := &comparison{
 		shard: shard, names: names, principals: registry.ListChangedByPrincipals(specification),
-		allowsUncheckedImage: allowsUncheckedImage, maxBufferedRows: maxBufferedRows,
+		allowsUncheckedImage: allowsUncheckedImage, maxBufferedRows: maxBufferedRows, maxIndexedParents: maxIndexedParents,
 	}
 	if c.targetSequence, err = shard.ResolveTime(ctx, target.UnixNano()); err != nil {
 		return nil, err

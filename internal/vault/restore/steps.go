@@ -156,6 +156,7 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 	nextDocument, stop := iter.Pull2(c.scanKind(ctx, account, logentry.KindTokenDocument))
 	defer stop()
 	document, documentErr, hasDocument := nextDocument()
+	descendants := &descendantIndex{comparison: c, account: account}
 	for change, err := range c.scanKind(ctx, account, logentry.KindToken) {
 		if err != nil {
 			return err
@@ -169,9 +170,9 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 		case documentErr != nil:
 			err = documentErr
 		case hasDocument && compareOwnedKeys(&document.key, &change.key) == 0:
-			err = emitTokenStep(account, change, document, emit)
+			err = emitTokenStep(ctx, account, descendants, change, document, emit)
 		case !change.isLive:
-			err = emitTokenStep(account, change, nil, emit)
+			err = emitTokenStep(ctx, account, descendants, change, nil, emit)
 		}
 		if err != nil {
 			return err
@@ -180,12 +181,16 @@ func (c *comparison) emitTokenSteps(ctx context.Context, account *accountChanges
 	return nil
 }
 
-func emitTokenStep(account *accountChanges, change, documentChange *rowChange, emit func(step) error) error {
+func emitTokenStep(ctx context.Context, account *accountChanges, descendants *descendantIndex, change, documentChange *rowChange, emit func(step) error) error {
 	row := new(logentry.TokenRow)
 	if err := row.UnmarshalVT(change.target.Value); err != nil {
 		return fmt.Errorf("%w: decode archived row of token_id=%s: %w", errPermanent, change.key.TokenID, err)
 	}
-	restoration := registry.BuildTokenRestoration(account.target, change.key.UID, change.key.TokenID[:], row)
+	descendantScopes, err := descendants.listScopes(ctx, change, row)
+	if err != nil {
+		return err
+	}
+	restoration := registry.BuildTokenRestoration(account.target, change.key.UID, change.key.TokenID[:], row, descendantScopes)
 	result := step{message: account.newMessage(), change: change, isLiveToken: change.isLive}
 	result.message.Action = &nodepb.RestoreStep_RestoreToken{RestoreToken: restoration}
 	restoration.Document, result.document = resolveDocument(documentChange)

@@ -51,13 +51,34 @@ func ComputeRestoreSteps(t require.TestingT, target, current Rows, names registr
 		default:
 			row, document := new(logentry.TokenRow), compareDocument(logentry.TokenKey(logentry.KindTokenDocument, name, key.UID, key.TokenID))
 			require.NoError(t, row.UnmarshalVT(value))
-			action := registry.BuildTokenRestoration(account, key.UID, key.TokenID[:], row)
+			var descendantScopes []string
+			if _, isLive := current[encoded]; !isLive && registry.NeedsDescendantScopes(account, key.UID, row) {
+				descendantScopes = listDescendantScopes(t, target, account, &key)
+			}
+			action := registry.BuildTokenRestoration(account, key.UID, key.TokenID[:], row, descendantScopes)
 			action.Document, step.Action = document, &nodepb.RestoreStep_RestoreToken{RestoreToken: action}
 		}
 		steps = append(steps, step)
 	}
 	slices.SortFunc(steps, registry.CompareRestoreSteps)
 	return steps
+}
+
+// listDescendantScopes returns the scopes that account lacks, and that the descendants of parent in rows name.
+func listDescendantScopes(t require.TestingT, rows Rows, account *logentry.AccountRow, parent *logentry.Key) (scopes []string) {
+	for encoded, value := range rows {
+		key, err := logentry.ParseKey([]byte(encoded))
+		require.NoError(t, err)
+		if key.Kind != logentry.KindToken || key.UID != parent.UID || !slices.Equal(key.Name, parent.Name) {
+			continue
+		}
+		row := new(logentry.TokenRow)
+		require.NoError(t, row.UnmarshalVT(value))
+		if slices.Contains(row.ListAncestors(), parent.TokenID) {
+			scopes = registry.AddDescendantScopes(scopes, account, row)
+		}
+	}
+	return scopes
 }
 
 // decodeAccount returns nil if rows has no account of that name.
