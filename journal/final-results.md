@@ -1,6 +1,6 @@
 # Final results beside e4225d2
 
-The release e4225d2 ("old") and main ("new") ran alternately, three times, on AMD EPYC virtual machines with 32 vCPUs. [Performance](../docs/performance.md) has the commands. No answer was wrong, and no write failed.
+The release e4225d2 ("old") and main ("new") ran alternately, three times, on AMD EPYC virtual machines with 32 vCPUs. The [commands](#commands-and-the-remaining-figures) are at the end. No answer was wrong, and no write failed.
 Latencies are in milliseconds, and a failed check counts as 2,007. *Wait* is the time for which the vCPUs waited for their host, during all loads of that run.
 
 ## At 85e128da
@@ -92,3 +92,33 @@ Without writes, each stage had 4 to 11 episodes in 4 s that were 1.5 ms above it
 
 Two guesses were wrong. Giving the generator 20 processors instead of 8 left p99 at 8.8, 7.0 and 6.6 ms, against 9.7, 7.2 and 6.9. Batches a twentieth of the latency apart, instead of an eighth, were held for 0.2 ms less, but
 left p50 at 3.5 to 3.7 ms, against 3.5 to 3.8, and cost 3 µs more per check.
+
+## Commands, and the remaining figures
+
+```sh
+bench="tessaly bench check --dataset varied --json"
+$bench --tokens 1000000 --duration 15s
+$bench --protocol fleet --tokens 600000 --warm-up 5s --duration 6s
+$bench --protocol http --rate 60000 --write-rate 2000 --tokens 300000 --warm-up 3s --duration 5s
+$bench --tokens 600000 --warm-up 4s --duration 11s --fault-at 1s --failover --fault kill-zone
+short="--dataset varied --tokens 200000 --warm-up 3s --duration 5s"
+tessaly bench write $short --check-rate 0
+tessaly bench check $short --rate 9000 --write-rate 300
+tessaly bench check $short --protocol agent --rate 60000 --write-rate 2000
+tessaly bench check $short --path lease
+tessaly bench check --dataset varied --tokens 200000 --warm-up 4s --duration 4s --path lease --protocol fleet
+tessaly bench check --tokens 200000 --write-rate 0 --no-vault --gateway-cores 2 --rate 0 --concurrency 24576 --warm-up 2s --duration 3s
+TOKENS=200000 DURATION=3s tools/peers/compare.sh valkey
+```
+
+With agents, each node had four cores instead of six. Valkey was version 9.1. Its p50 shows that the generator did not keep its pipelines full, and no system used all six cores, so the peaks are lower bounds.
+
+| Measure | New | Old |
+|---|---|---|
+| Standard load: the vault's lag p99, s | 0.63; 0.62; 0.62 | 0.62 in all |
+| Writes alone: gateway and store CPU per write, µs | 1,090; 1,074; 926 | 1,411; 1,263; 1,195 |
+| Agents: CPU per check in the servers, µs | 35; 33; 35 | 65; 66; 72 |
+| The same in the agents | 52; 50; 56 | 101; 105; 110 |
+| Leases: CPU per check, µs | 11.2; 12.3; 12.7 | 14.9; 13.9; 14.7 |
+| Leases: gateway and store CPU per write, µs | 1,034; 1,136; 1,205 | 927; 886; 797 |
+| Peak: cores used (Valkey 4.2; 4.2; 4.3) | 4.7; 4.8; 4.8 | 5.5 in all |
