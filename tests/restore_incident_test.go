@@ -38,7 +38,11 @@ func (c *restoreCluster) openAdminClient(secret string) *client.Client {
 }
 
 func TestRestoreReturnsEveryStoredFormatAndSize(t *testing.T) {
-	c := startRestoreCluster(t, devcluster.Options{})
+	base := startClusterWithVault(t, devcluster.Options{})
+	// Each shape takes four consecutive writes, which the race detector stretches to minutes on a busy machine.
+	base.extendTimeout(longTestTimeout)
+	c := newRestoreCluster(base)
+	c.startBackgroundLoad()
 	generator, shapes := dataset.Generator{Seed: 1}, dataset.BoundaryShapes()
 	tokens := make([]client.WriteResult, len(shapes))
 	for index, shape := range shapes {
