@@ -186,6 +186,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
 - [A vault copy signed a gap as permanent although another copy had entries inside it](bug-permanent-gap-skips-run-of-another-copy.md)
+- [A pinned log displaced entries that the vault lacked](bug-pinned-log-displaced-the-backlog.md)
 - [The plan of a refilling copy omitted a principal's earlier writes](bug-plan-omitted-earlier-writes.md)
 - [A power loss after two drains left a shard without a leader](bug-power-loss-after-drains.md)
 - [A prefix revocation spared tokens from before its commit time](bug-prefix-revocation-spares-earlier-tokens.md)

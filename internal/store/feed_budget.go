@@ -79,11 +79,13 @@ func (s *Store) computeBacklogBudget(usedBytes int64, disk diskRoom) int64 {
 
 // updateBacklogBudget also records the free space.
 func (s *Store) updateBacklogBudget() (disk diskRoom) {
-	usedBytes := s.host.Status().LogBytes + s.savedLog.countBytes()
+	savedBytes := s.savedLog.countBytes()
+	usedBytes := s.host.Status().LogBytes + savedBytes
 	disk, err := s.measureDisk()
 	if err != nil {
 		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
 	}
+	s.isBacklogLarge.Store(savedBytes > 0 && usedBytes > disk.spareBytes)
 	s.backlogBudgetBytes.Store(s.computeBacklogBudget(usedBytes, disk))
 	return disk
 }

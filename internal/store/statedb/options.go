@@ -24,7 +24,18 @@ const (
 	// compactedSublevelCount is how many flushes collect in level 0. A flush has few keys but spans every shard, so
 	// each compaction of level 0 rewrites the whole level below it. See journal/write-amplification.md.
 	compactedSublevelCount = 12
+	// Level 0 keeps overwritten documents, so its flushes take at most a levelZeroDiskDivisor-th of the disk, or half as many collect.
+	levelZeroDiskDivisor = 10
 )
+
+// selectSublevelCount treats a disk of unknown size as large.
+func selectSublevelCount(options Options) int {
+	usage, err := options.FS.GetDiskUsage(options.FS.PathDir(options.Directory))
+	if err == nil && int64(usage.TotalBytes/levelZeroDiskDivisor) < compactedSublevelCount*options.MemTableBytes {
+		return compactedSublevelCount / 2
+	}
+	return compactedSublevelCount
+}
 
 func buildPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
@@ -35,7 +46,7 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		CacheSize:                   options.CacheBytes,
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2 * compactedSublevelCount,
+		L0CompactionThreshold:       2 * selectSublevelCount(options),
 		L0CompactionFileThreshold:   100 * compactedSublevelCount,
 		L0StopWritesThreshold:       4 * compactedSublevelCount,
 		LBaseMaxBytes:               128 << 20,
