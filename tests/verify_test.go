@@ -100,14 +100,13 @@ func TestRollingUpgradeProcedure(t *testing.T) {
 	requireExercised(t, report, checker.Availability)
 }
 
-func TestVerifyMergesHistoriesOfAnExistingCluster(t *testing.T) {
-	cluster, runner := startVerifiedCluster(t), commandRunner{t: t, ctx: t.Context()}
+// recordSharedHistories runs two recorders on prefix, requires that their merged history passes, and returns the path of the first.
+func recordSharedHistories(t *testing.T, runner commandRunner, configFlags []string, prefix string, duration time.Duration) string {
 	paths := []string{filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")}
 	outputs, errs := make([][]byte, len(paths)), make([]error, len(paths))
 	var recorders sync.WaitGroup
 	for index, path := range paths {
-		command := runner.buildCommand("verify", "--config", cluster.ClientConfigFile(), "--vault-config", cluster.VaultClientConfigFile(),
-			"--duration", "4s", "--prefix", "verify/shared/", "--record-only", "--history", path)
+		command := runner.buildCommand(append([]string{"verify", "--duration", duration.String(), "--prefix", prefix, "--record-only", "--history", path}, configFlags...)...)
 		recorders.Go(func() { outputs[index], errs[index] = command.CombinedOutput() })
 	}
 	recorders.Wait()
@@ -120,9 +119,22 @@ func TestVerifyMergesHistoriesOfAnExistingCluster(t *testing.T) {
 	var report verify.Report
 	runner.decodeJSON(&report, exitSuccess, "verify", "history", paths[0], paths[1], "--clock-error", "1ms")
 	requireExercised(t, &report, checker.Linearizability, checker.Revocation, checker.RestoreResult)
+	return paths[0]
+}
 
-	// One history alone has reads of the other recorder's writes, which nothing explains.
-	runner.decodeJSON(&report, exitFailure, "verify", "history", paths[0])
+func TestVerifyMergesHistoriesOfAnExistingCluster(t *testing.T) {
+	cluster, runner := startVerifiedCluster(t), commandRunner{t: t, ctx: t.Context()}
+	configFlags := []string{"--config", cluster.ClientConfigFile(), "--vault-config", cluster.VaultClientConfigFile()}
+	// One history alone has reads of the other recorder's writes, which nothing explains. A slow machine needs longer for such a read.
+	var path string
+	for duration := 4 * time.Second; duration <= 16*time.Second; duration *= 2 {
+		path = recordSharedHistories(t, runner, configFlags, "verify/shared-"+duration.String()+"/", duration)
+		if runner.buildCommand("verify", "history", path).Run() != nil {
+			break
+		}
+	}
+	var report verify.Report
+	runner.decodeJSON(&report, exitFailure, "verify", "history", path)
 	require.Contains(t, report.ListFailedCheckers(), checker.Linearizability)
 }
 
