@@ -15,6 +15,7 @@ http:
     - {selector: tessaly.v1.RegistryService.RevokeAccount, post: "/v1/accounts/{name=**}:revoke", body: "*"}
     - {selector: tessaly.v1.RegistryService.RevokeAccountTokens, post: "/v1/accounts/{account=**}:revokeTokens", body: "*"}
     - {selector: tessaly.v1.RegistryService.IssueToken, post: /v1/tokens, body: "*"}
+    - {selector: tessaly.v1.RegistryService.ExchangeAssertion, post: "/v1/tokens:exchange", body: "*"}
     - {selector: tessaly.v1.RegistryService.CreateFederationRule, post: /v1/federationRules, body: "*"}
     - {selector: tessaly.v1.RegistryService.ListFederationRules, get: /v1/federationRules}
     - {selector: tessaly.v1.RegistryService.RevokeFederationRule, post: "/v1/federationRules/{name=**}:revoke", body: "*"}

@@ -69,3 +69,22 @@ func TestAgentReplacesARevokedTokenThatAProtectedServiceRefuses(t *testing.T) {
 		openStream(secret, http.StatusUnauthorized)
 	}
 }
+
+// Behind a load balancer, the addresses that the gateways advertise are unreachable.
+func TestTokenIsObtainedThroughTheAddressOfTheProfile(t *testing.T) {
+	c := startCluster(t, devcluster.Options{DisableVault: true, ConfigOverrides: map[string]any{
+		"advertise.grpc_address": loopbacktest.ReserveAddress(t), "advertise.http_address": loopbacktest.ReserveAddress(t),
+	}})
+	issuer, tokenFile := startLoopbackIssuer(t), filepath.Join(t.TempDir(), "token")
+	c.createAccountWithToken(ledgerAccount, "read", "write")
+	c.createFederationRule("ledger", issuer)
+	c.startAgentWithFlags(loopbacktest.ReserveAddress(t), "--config", c.writeAgentProfile("tessaly:check"), "--token-scope", "read",
+		"--identity-file", writeTemporaryFile(t, issuer.signAssertion(nil)), "--token-file", tokenFile)
+
+	secret, err := os.ReadFile(tokenFile)
+	require.NoError(t, err)
+	result, err := c.operator.Check(c.ctx, string(secret))
+	require.NoError(t, err)
+	require.True(t, result.Valid)
+	require.Equal(t, []string{"read"}, result.Scopes)
+}

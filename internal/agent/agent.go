@@ -60,7 +60,7 @@ func Run(ctx context.Context, options Options) error {
 	checks.refusalLog.Interval = refusalLogInterval
 	var renewer *tokenfile.Renewer
 	if options.Renewal.TokenFile != "" {
-		renewer = tokenfile.New(options.Renewal, registryClient, options.Client)
+		renewer = tokenfile.New(options.Renewal, registryClient, options.Logger)
 	}
 	if err = checks.probe(ctx); client.ReasonOf(err) == client.ReasonUnavailable {
 		options.Logger.Warn("no gateway answers yet", "error", err)

@@ -19,6 +19,15 @@ func (g *Gateway) authenticateRuleManager(ctx context.Context) error {
 	return g.metrics.denials.recordError(principal.GetName(), access.RequireOperator("manage federation rules"))
 }
 
+func (s registryService) ExchangeAssertion(
+	ctx context.Context, request *tessalyv1.ExchangeAssertionRequest,
+) (*tessalyv1.ExchangeAssertionResponse, error) {
+	if _, err := s.gateway.Authenticate(ctx); err != nil {
+		return nil, err
+	}
+	return s.gateway.workloads.ExchangeAssertion(ctx, request)
+}
+
 // beginRuleWrite dates the call before it reads the index.
 func (s registryService) beginRuleWrite(ctx context.Context) (*write.Request, error) {
 	begun, err := s.beginWrite(ctx)

@@ -793,6 +793,129 @@ func (x *ClaimCondition) GetValue() string {
 	return ""
 }
 
+type ExchangeAssertionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A JWT that a federation rule accepts.
+	Assertion string `protobuf:"bytes,1,opt,name=assertion,proto3" json:"assertion,omitempty"`
+	// Needed only if rules of several accounts match the JWT.
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// An empty list selects all that the rule allows.
+	Scopes        []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Audiences     []string `protobuf:"bytes,4,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeAssertionRequest) Reset() {
+	*x = ExchangeAssertionRequest{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeAssertionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeAssertionRequest) ProtoMessage() {}
+
+func (x *ExchangeAssertionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeAssertionRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeAssertionRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExchangeAssertionRequest) GetAssertion() string {
+	if x != nil {
+		return x.Assertion
+	}
+	return ""
+}
+
+func (x *ExchangeAssertionRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ExchangeAssertionRequest) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *ExchangeAssertionRequest) GetAudiences() []string {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
+}
+
+type ExchangeAssertionResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Token           string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	LifetimeSeconds uint32                 `protobuf:"varint,2,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ExchangeAssertionResponse) Reset() {
+	*x = ExchangeAssertionResponse{}
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeAssertionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeAssertionResponse) ProtoMessage() {}
+
+func (x *ExchangeAssertionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeAssertionResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeAssertionResponse) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExchangeAssertionResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ExchangeAssertionResponse) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
 type CreateFederationRuleRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -807,7 +930,7 @@ type CreateFederationRuleRequest struct {
 
 func (x *CreateFederationRuleRequest) Reset() {
 	*x = CreateFederationRuleRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +942,7 @@ func (x *CreateFederationRuleRequest) String() string {
 func (*CreateFederationRuleRequest) ProtoMessage() {}
 
 func (x *CreateFederationRuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[5]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +955,7 @@ func (x *CreateFederationRuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFederationRuleRequest.ProtoReflect.Descriptor instead.
 func (*CreateFederationRuleRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateFederationRuleRequest) GetRequestId() string {
@@ -881,7 +1004,7 @@ type RevokeFederationRuleRequest struct {
 
 func (x *RevokeFederationRuleRequest) Reset() {
 	*x = RevokeFederationRuleRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1016,7 @@ func (x *RevokeFederationRuleRequest) String() string {
 func (*RevokeFederationRuleRequest) ProtoMessage() {}
 
 func (x *RevokeFederationRuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[6]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1029,7 @@ func (x *RevokeFederationRuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeFederationRuleRequest.ProtoReflect.Descriptor instead.
 func (*RevokeFederationRuleRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeFederationRuleRequest) GetName() string {
@@ -934,7 +1057,7 @@ type ListFederationRulesRequest struct {
 
 func (x *ListFederationRulesRequest) Reset() {
 	*x = ListFederationRulesRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1069,7 @@ func (x *ListFederationRulesRequest) String() string {
 func (*ListFederationRulesRequest) ProtoMessage() {}
 
 func (x *ListFederationRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[7]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1082,7 @@ func (x *ListFederationRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFederationRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListFederationRulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListFederationRulesRequest) GetPageSize() int32 {
@@ -987,7 +1110,7 @@ type ListFederationRulesResponse struct {
 
 func (x *ListFederationRulesResponse) Reset() {
 	*x = ListFederationRulesResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1122,7 @@ func (x *ListFederationRulesResponse) String() string {
 func (*ListFederationRulesResponse) ProtoMessage() {}
 
 func (x *ListFederationRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[8]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1135,7 @@ func (x *ListFederationRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFederationRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListFederationRulesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFederationRulesResponse) GetRules() []*FederationRuleRecord {
@@ -1046,7 +1169,7 @@ type FederationRuleRecord struct {
 
 func (x *FederationRuleRecord) Reset() {
 	*x = FederationRuleRecord{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1181,7 @@ func (x *FederationRuleRecord) String() string {
 func (*FederationRuleRecord) ProtoMessage() {}
 
 func (x *FederationRuleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[9]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1194,7 @@ func (x *FederationRuleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FederationRuleRecord.ProtoReflect.Descriptor instead.
 func (*FederationRuleRecord) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FederationRuleRecord) GetRuleId() string {
@@ -1139,7 +1262,7 @@ type ScopeList struct {
 
 func (x *ScopeList) Reset() {
 	*x = ScopeList{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1274,7 @@ func (x *ScopeList) String() string {
 func (*ScopeList) ProtoMessage() {}
 
 func (x *ScopeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[10]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1287,7 @@ func (x *ScopeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeList.ProtoReflect.Descriptor instead.
 func (*ScopeList) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScopeList) GetScopes() []string {
@@ -1187,7 +1310,7 @@ type CreateAccountRequest struct {
 
 func (x *CreateAccountRequest) Reset() {
 	*x = CreateAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1322,7 @@ func (x *CreateAccountRequest) String() string {
 func (*CreateAccountRequest) ProtoMessage() {}
 
 func (x *CreateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[11]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1335,7 @@ func (x *CreateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateAccountRequest) GetRequestId() string {
@@ -1266,7 +1389,7 @@ type UpdateAccountRequest struct {
 
 func (x *UpdateAccountRequest) Reset() {
 	*x = UpdateAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1401,7 @@ func (x *UpdateAccountRequest) String() string {
 func (*UpdateAccountRequest) ProtoMessage() {}
 
 func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[12]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1414,7 @@ func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAccountRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{12}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateAccountRequest) GetRequestId() string {
@@ -1355,7 +1478,7 @@ type DeleteAccountRequest struct {
 
 func (x *DeleteAccountRequest) Reset() {
 	*x = DeleteAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1490,7 @@ func (x *DeleteAccountRequest) String() string {
 func (*DeleteAccountRequest) ProtoMessage() {}
 
 func (x *DeleteAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[13]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1503,7 @@ func (x *DeleteAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{13}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteAccountRequest) GetRequestId() string {
@@ -1421,7 +1544,7 @@ type RevokeAccountRequest struct {
 
 func (x *RevokeAccountRequest) Reset() {
 	*x = RevokeAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1556,7 @@ func (x *RevokeAccountRequest) String() string {
 func (*RevokeAccountRequest) ProtoMessage() {}
 
 func (x *RevokeAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[14]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1569,7 @@ func (x *RevokeAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccountRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{14}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeAccountRequest) GetRequestId() string {
@@ -1498,7 +1621,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1633,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[15]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1646,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{15}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IssueTokenRequest) GetRequestId() string {
@@ -1641,7 +1764,7 @@ type RotateTokenRequest struct {
 
 func (x *RotateTokenRequest) Reset() {
 	*x = RotateTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1776,7 @@ func (x *RotateTokenRequest) String() string {
 func (*RotateTokenRequest) ProtoMessage() {}
 
 func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[16]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1789,7 @@ func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateTokenRequest.ProtoReflect.Descriptor instead.
 func (*RotateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{16}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RotateTokenRequest) GetRequestId() string {
@@ -1717,7 +1840,7 @@ type UpdateTokenRequest struct {
 
 func (x *UpdateTokenRequest) Reset() {
 	*x = UpdateTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1852,7 @@ func (x *UpdateTokenRequest) String() string {
 func (*UpdateTokenRequest) ProtoMessage() {}
 
 func (x *UpdateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[17]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1865,7 @@ func (x *UpdateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTokenRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{17}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateTokenRequest) GetRequestId() string {
@@ -1792,7 +1915,7 @@ type DeleteTokenRequest struct {
 
 func (x *DeleteTokenRequest) Reset() {
 	*x = DeleteTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1927,7 @@ func (x *DeleteTokenRequest) String() string {
 func (*DeleteTokenRequest) ProtoMessage() {}
 
 func (x *DeleteTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[18]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1940,7 @@ func (x *DeleteTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTokenRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{18}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteTokenRequest) GetRequestId() string {
@@ -1861,7 +1984,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1996,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[19]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2009,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{19}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeTokenRequest) GetRequestId() string {
@@ -1920,7 +2043,7 @@ type RevokeAccountTokensRequest struct {
 
 func (x *RevokeAccountTokensRequest) Reset() {
 	*x = RevokeAccountTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2055,7 @@ func (x *RevokeAccountTokensRequest) String() string {
 func (*RevokeAccountTokensRequest) ProtoMessage() {}
 
 func (x *RevokeAccountTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[20]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2068,7 @@ func (x *RevokeAccountTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAccountTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAccountTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{20}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeAccountTokensRequest) GetRequestId() string {
@@ -1973,7 +2096,7 @@ type RevokePrefixRequest struct {
 
 func (x *RevokePrefixRequest) Reset() {
 	*x = RevokePrefixRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2108,7 @@ func (x *RevokePrefixRequest) String() string {
 func (*RevokePrefixRequest) ProtoMessage() {}
 
 func (x *RevokePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[21]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2121,7 @@ func (x *RevokePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrefixRequest.ProtoReflect.Descriptor instead.
 func (*RevokePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{21}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokePrefixRequest) GetRequestId() string {
@@ -2048,7 +2171,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2183,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[22]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2196,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{22}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteResult) GetCommitTime() *timestamppb.Timestamp {
@@ -2187,7 +2310,7 @@ type ImportedToken struct {
 
 func (x *ImportedToken) Reset() {
 	*x = ImportedToken{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2322,7 @@ func (x *ImportedToken) String() string {
 func (*ImportedToken) ProtoMessage() {}
 
 func (x *ImportedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[23]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2335,7 @@ func (x *ImportedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedToken.ProtoReflect.Descriptor instead.
 func (*ImportedToken) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{23}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportedToken) GetAccount() string {
@@ -2276,7 +2399,7 @@ type ImportTokensRequest struct {
 
 func (x *ImportTokensRequest) Reset() {
 	*x = ImportTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2411,7 @@ func (x *ImportTokensRequest) String() string {
 func (*ImportTokensRequest) ProtoMessage() {}
 
 func (x *ImportTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[24]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2424,7 @@ func (x *ImportTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportTokensRequest.ProtoReflect.Descriptor instead.
 func (*ImportTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{24}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportTokensRequest) GetTokens() []*ImportedToken {
@@ -2328,7 +2451,7 @@ type ImportTokensResponse struct {
 
 func (x *ImportTokensResponse) Reset() {
 	*x = ImportTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2463,7 @@ func (x *ImportTokensResponse) String() string {
 func (*ImportTokensResponse) ProtoMessage() {}
 
 func (x *ImportTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[25]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2476,7 @@ func (x *ImportTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportTokensResponse.ProtoReflect.Descriptor instead.
 func (*ImportTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportTokensResponse) GetResults() []*WriteResult {
@@ -2381,7 +2504,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2516,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[26]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2529,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ImportStep) GetTokenId() []byte {
@@ -2463,7 +2586,7 @@ type ImportStepResult struct {
 
 func (x *ImportStepResult) Reset() {
 	*x = ImportStepResult{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2598,7 @@ func (x *ImportStepResult) String() string {
 func (*ImportStepResult) ProtoMessage() {}
 
 func (x *ImportStepResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[27]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2611,7 @@ func (x *ImportStepResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStepResult.ProtoReflect.Descriptor instead.
 func (*ImportStepResult) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ImportStepResult) GetAliasEpoch() uint64 {
@@ -2528,7 +2651,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2663,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[28]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2676,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -2760,7 +2883,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2895,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[29]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2908,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchWriteRequest) GetRequestId() string {
@@ -2811,7 +2934,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2946,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[30]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2959,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WriteStreamRequest) GetCalls() []*WriteCall {
@@ -2865,7 +2988,7 @@ type WriteCall struct {
 
 func (x *WriteCall) Reset() {
 	*x = WriteCall{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3000,7 @@ func (x *WriteCall) String() string {
 func (*WriteCall) ProtoMessage() {}
 
 func (x *WriteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[31]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3013,7 @@ func (x *WriteCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCall.ProtoReflect.Descriptor instead.
 func (*WriteCall) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteCall) GetCallId() uint64 {
@@ -2937,7 +3060,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3072,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[32]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3085,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteStreamResponse) GetReplies() []*WriteReply {
@@ -2983,7 +3106,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3118,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[33]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3131,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WriteReply) GetCallId() uint64 {
@@ -3035,7 +3158,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3170,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[34]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3183,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -3082,7 +3205,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3217,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[35]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3230,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyRange) GetPrefix() string {
@@ -3141,7 +3264,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3276,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[36]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3289,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -3199,7 +3322,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3334,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[37]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3347,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListAccountsRequest) GetRange() *KeyRange {
@@ -3275,7 +3398,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3410,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[38]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3423,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -3339,7 +3462,7 @@ type GetTokenRequest struct {
 
 func (x *GetTokenRequest) Reset() {
 	*x = GetTokenRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3474,7 @@ func (x *GetTokenRequest) String() string {
 func (*GetTokenRequest) ProtoMessage() {}
 
 func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[39]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3487,7 @@ func (x *GetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetTokenRequest) GetTokenId() string {
@@ -3408,7 +3531,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3543,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[40]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3556,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTokensRequest) GetAccount() string {
@@ -3486,7 +3609,7 @@ type SearchTokensRequest struct {
 
 func (x *SearchTokensRequest) Reset() {
 	*x = SearchTokensRequest{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3621,7 @@ func (x *SearchTokensRequest) String() string {
 func (*SearchTokensRequest) ProtoMessage() {}
 
 func (x *SearchTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[41]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3634,7 @@ func (x *SearchTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTokensRequest.ProtoReflect.Descriptor instead.
 func (*SearchTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SearchTokensRequest) GetAccount() string {
@@ -3582,7 +3705,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3717,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_v1_registry_proto_msgTypes[42]
+	mi := &file_api_tessaly_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3730,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_api_tessaly_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3692,7 +3815,15 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x04jwks\x18\b \x01(\tR\x04jwks\":\n" +
 	"\x0eClaimCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x88\x01\n" +
+	"\x18ExchangeAssertionRequest\x12\x1c\n" +
+	"\tassertion\x18\x01 \x01(\tR\tassertion\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12\x1c\n" +
+	"\taudiences\x18\x04 \x03(\tR\taudiences\"\\\n" +
+	"\x19ExchangeAssertionResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12)\n" +
+	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\"\xc7\x01\n" +
 	"\x1bCreateFederationRuleRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -3982,7 +4113,7 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\x17IMPORT_OUTCOME_EXISTING\x10\x02\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_REVOKED\x10\x03\x12\x1a\n" +
 	"\x16IMPORT_OUTCOME_EXPIRED\x10\x04\x12\x1a\n" +
-	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xc8\r\n" +
+	"\x16IMPORT_OUTCOME_DELETED\x10\x052\xaa\x0e\n" +
 	"\x0fRegistryService\x12J\n" +
 	"\rCreateAccount\x12 .tessaly.v1.CreateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
 	"\rUpdateAccount\x12 .tessaly.v1.UpdateAccountRequest\x1a\x17.tessaly.v1.WriteResult\x12J\n" +
@@ -4006,7 +4137,8 @@ const file_api_tessaly_v1_registry_proto_rawDesc = "" +
 	"\bGetToken\x12\x1b.tessaly.v1.GetTokenRequest\x1a\x11.tessaly.v1.Token\x12K\n" +
 	"\n" +
 	"ListTokens\x12\x1d.tessaly.v1.ListTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12O\n" +
-	"\fSearchTokens\x12\x1f.tessaly.v1.SearchTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12X\n" +
+	"\fSearchTokens\x12\x1f.tessaly.v1.SearchTokensRequest\x1a\x1e.tessaly.v1.ListTokensResponse\x12`\n" +
+	"\x11ExchangeAssertion\x12$.tessaly.v1.ExchangeAssertionRequest\x1a%.tessaly.v1.ExchangeAssertionResponse\x12X\n" +
 	"\x14CreateFederationRule\x12'.tessaly.v1.CreateFederationRuleRequest\x1a\x17.tessaly.v1.WriteResult\x12f\n" +
 	"\x13ListFederationRules\x12&.tessaly.v1.ListFederationRulesRequest\x1a'.tessaly.v1.ListFederationRulesResponse\x12X\n" +
 	"\x14RevokeFederationRule\x12'.tessaly.v1.RevokeFederationRuleRequest\x1a\x17.tessaly.v1.WriteResultB6Z4github.com/tessaly/registry/api/tessaly/v1;tessalyv1b\x06proto3"
@@ -4024,7 +4156,7 @@ func file_api_tessaly_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_tessaly_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(ErrorReason)(0),                    // 0: tessaly.v1.ErrorReason
 	(RecordState)(0),                    // 1: tessaly.v1.RecordState
@@ -4034,148 +4166,152 @@ var file_api_tessaly_v1_registry_proto_goTypes = []any{
 	(*Token)(nil),                       // 5: tessaly.v1.Token
 	(*FederationRule)(nil),              // 6: tessaly.v1.FederationRule
 	(*ClaimCondition)(nil),              // 7: tessaly.v1.ClaimCondition
-	(*CreateFederationRuleRequest)(nil), // 8: tessaly.v1.CreateFederationRuleRequest
-	(*RevokeFederationRuleRequest)(nil), // 9: tessaly.v1.RevokeFederationRuleRequest
-	(*ListFederationRulesRequest)(nil),  // 10: tessaly.v1.ListFederationRulesRequest
-	(*ListFederationRulesResponse)(nil), // 11: tessaly.v1.ListFederationRulesResponse
-	(*FederationRuleRecord)(nil),        // 12: tessaly.v1.FederationRuleRecord
-	(*ScopeList)(nil),                   // 13: tessaly.v1.ScopeList
-	(*CreateAccountRequest)(nil),        // 14: tessaly.v1.CreateAccountRequest
-	(*UpdateAccountRequest)(nil),        // 15: tessaly.v1.UpdateAccountRequest
-	(*DeleteAccountRequest)(nil),        // 16: tessaly.v1.DeleteAccountRequest
-	(*RevokeAccountRequest)(nil),        // 17: tessaly.v1.RevokeAccountRequest
-	(*IssueTokenRequest)(nil),           // 18: tessaly.v1.IssueTokenRequest
-	(*RotateTokenRequest)(nil),          // 19: tessaly.v1.RotateTokenRequest
-	(*UpdateTokenRequest)(nil),          // 20: tessaly.v1.UpdateTokenRequest
-	(*DeleteTokenRequest)(nil),          // 21: tessaly.v1.DeleteTokenRequest
-	(*RevokeTokenRequest)(nil),          // 22: tessaly.v1.RevokeTokenRequest
-	(*RevokeAccountTokensRequest)(nil),  // 23: tessaly.v1.RevokeAccountTokensRequest
-	(*RevokePrefixRequest)(nil),         // 24: tessaly.v1.RevokePrefixRequest
-	(*WriteResult)(nil),                 // 25: tessaly.v1.WriteResult
-	(*ImportedToken)(nil),               // 26: tessaly.v1.ImportedToken
-	(*ImportTokensRequest)(nil),         // 27: tessaly.v1.ImportTokensRequest
-	(*ImportTokensResponse)(nil),        // 28: tessaly.v1.ImportTokensResponse
-	(*ImportStep)(nil),                  // 29: tessaly.v1.ImportStep
-	(*ImportStepResult)(nil),            // 30: tessaly.v1.ImportStepResult
-	(*Operation)(nil),                   // 31: tessaly.v1.Operation
-	(*BatchWriteRequest)(nil),           // 32: tessaly.v1.BatchWriteRequest
-	(*WriteStreamRequest)(nil),          // 33: tessaly.v1.WriteStreamRequest
-	(*WriteCall)(nil),                   // 34: tessaly.v1.WriteCall
-	(*WriteStreamResponse)(nil),         // 35: tessaly.v1.WriteStreamResponse
-	(*WriteReply)(nil),                  // 36: tessaly.v1.WriteReply
-	(*BatchWriteResponse)(nil),          // 37: tessaly.v1.BatchWriteResponse
-	(*KeyRange)(nil),                    // 38: tessaly.v1.KeyRange
-	(*GetAccountRequest)(nil),           // 39: tessaly.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),         // 40: tessaly.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),        // 41: tessaly.v1.ListAccountsResponse
-	(*GetTokenRequest)(nil),             // 42: tessaly.v1.GetTokenRequest
-	(*ListTokensRequest)(nil),           // 43: tessaly.v1.ListTokensRequest
-	(*SearchTokensRequest)(nil),         // 44: tessaly.v1.SearchTokensRequest
-	(*ListTokensResponse)(nil),          // 45: tessaly.v1.ListTokensResponse
-	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 47: google.protobuf.Duration
+	(*ExchangeAssertionRequest)(nil),    // 8: tessaly.v1.ExchangeAssertionRequest
+	(*ExchangeAssertionResponse)(nil),   // 9: tessaly.v1.ExchangeAssertionResponse
+	(*CreateFederationRuleRequest)(nil), // 10: tessaly.v1.CreateFederationRuleRequest
+	(*RevokeFederationRuleRequest)(nil), // 11: tessaly.v1.RevokeFederationRuleRequest
+	(*ListFederationRulesRequest)(nil),  // 12: tessaly.v1.ListFederationRulesRequest
+	(*ListFederationRulesResponse)(nil), // 13: tessaly.v1.ListFederationRulesResponse
+	(*FederationRuleRecord)(nil),        // 14: tessaly.v1.FederationRuleRecord
+	(*ScopeList)(nil),                   // 15: tessaly.v1.ScopeList
+	(*CreateAccountRequest)(nil),        // 16: tessaly.v1.CreateAccountRequest
+	(*UpdateAccountRequest)(nil),        // 17: tessaly.v1.UpdateAccountRequest
+	(*DeleteAccountRequest)(nil),        // 18: tessaly.v1.DeleteAccountRequest
+	(*RevokeAccountRequest)(nil),        // 19: tessaly.v1.RevokeAccountRequest
+	(*IssueTokenRequest)(nil),           // 20: tessaly.v1.IssueTokenRequest
+	(*RotateTokenRequest)(nil),          // 21: tessaly.v1.RotateTokenRequest
+	(*UpdateTokenRequest)(nil),          // 22: tessaly.v1.UpdateTokenRequest
+	(*DeleteTokenRequest)(nil),          // 23: tessaly.v1.DeleteTokenRequest
+	(*RevokeTokenRequest)(nil),          // 24: tessaly.v1.RevokeTokenRequest
+	(*RevokeAccountTokensRequest)(nil),  // 25: tessaly.v1.RevokeAccountTokensRequest
+	(*RevokePrefixRequest)(nil),         // 26: tessaly.v1.RevokePrefixRequest
+	(*WriteResult)(nil),                 // 27: tessaly.v1.WriteResult
+	(*ImportedToken)(nil),               // 28: tessaly.v1.ImportedToken
+	(*ImportTokensRequest)(nil),         // 29: tessaly.v1.ImportTokensRequest
+	(*ImportTokensResponse)(nil),        // 30: tessaly.v1.ImportTokensResponse
+	(*ImportStep)(nil),                  // 31: tessaly.v1.ImportStep
+	(*ImportStepResult)(nil),            // 32: tessaly.v1.ImportStepResult
+	(*Operation)(nil),                   // 33: tessaly.v1.Operation
+	(*BatchWriteRequest)(nil),           // 34: tessaly.v1.BatchWriteRequest
+	(*WriteStreamRequest)(nil),          // 35: tessaly.v1.WriteStreamRequest
+	(*WriteCall)(nil),                   // 36: tessaly.v1.WriteCall
+	(*WriteStreamResponse)(nil),         // 37: tessaly.v1.WriteStreamResponse
+	(*WriteReply)(nil),                  // 38: tessaly.v1.WriteReply
+	(*BatchWriteResponse)(nil),          // 39: tessaly.v1.BatchWriteResponse
+	(*KeyRange)(nil),                    // 40: tessaly.v1.KeyRange
+	(*GetAccountRequest)(nil),           // 41: tessaly.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),         // 42: tessaly.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),        // 43: tessaly.v1.ListAccountsResponse
+	(*GetTokenRequest)(nil),             // 44: tessaly.v1.GetTokenRequest
+	(*ListTokensRequest)(nil),           // 45: tessaly.v1.ListTokensRequest
+	(*SearchTokensRequest)(nil),         // 46: tessaly.v1.SearchTokensRequest
+	(*ListTokensResponse)(nil),          // 47: tessaly.v1.ListTokensResponse
+	(*timestamppb.Timestamp)(nil),       // 48: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 49: google.protobuf.Duration
 }
 var file_api_tessaly_v1_registry_proto_depIdxs = []int32{
 	0,  // 0: tessaly.v1.Error.reason:type_name -> tessaly.v1.ErrorReason
 	1,  // 1: tessaly.v1.Account.state:type_name -> tessaly.v1.RecordState
-	46, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
-	46, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
+	48, // 2: tessaly.v1.Account.create_time:type_name -> google.protobuf.Timestamp
+	48, // 3: tessaly.v1.Account.update_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: tessaly.v1.Token.state:type_name -> tessaly.v1.RecordState
-	46, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	46, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	47, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
-	46, // 8: tessaly.v1.Token.last_used_time:type_name -> google.protobuf.Timestamp
-	46, // 9: tessaly.v1.Token.use_tracking_start_time:type_name -> google.protobuf.Timestamp
+	48, // 5: tessaly.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	48, // 6: tessaly.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	49, // 7: tessaly.v1.Token.rotation_ttl:type_name -> google.protobuf.Duration
+	48, // 8: tessaly.v1.Token.last_used_time:type_name -> google.protobuf.Timestamp
+	48, // 9: tessaly.v1.Token.use_tracking_start_time:type_name -> google.protobuf.Timestamp
 	7,  // 10: tessaly.v1.FederationRule.claims:type_name -> tessaly.v1.ClaimCondition
 	6,  // 11: tessaly.v1.CreateFederationRuleRequest.rule:type_name -> tessaly.v1.FederationRule
-	12, // 12: tessaly.v1.ListFederationRulesResponse.rules:type_name -> tessaly.v1.FederationRuleRecord
+	14, // 12: tessaly.v1.ListFederationRulesResponse.rules:type_name -> tessaly.v1.FederationRuleRecord
 	6,  // 13: tessaly.v1.FederationRuleRecord.rule:type_name -> tessaly.v1.FederationRule
 	1,  // 14: tessaly.v1.FederationRuleRecord.state:type_name -> tessaly.v1.RecordState
-	46, // 15: tessaly.v1.FederationRuleRecord.create_time:type_name -> google.protobuf.Timestamp
-	13, // 16: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
-	47, // 17: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
-	13, // 18: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
+	48, // 15: tessaly.v1.FederationRuleRecord.create_time:type_name -> google.protobuf.Timestamp
+	15, // 16: tessaly.v1.UpdateAccountRequest.scopes:type_name -> tessaly.v1.ScopeList
+	49, // 17: tessaly.v1.IssueTokenRequest.ttl:type_name -> google.protobuf.Duration
+	15, // 18: tessaly.v1.IssueTokenRequest.scope_subset:type_name -> tessaly.v1.ScopeList
 	6,  // 19: tessaly.v1.IssueTokenRequest.federation_rule:type_name -> tessaly.v1.FederationRule
-	47, // 20: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	46, // 21: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
+	49, // 20: tessaly.v1.RotateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	48, // 21: tessaly.v1.WriteResult.commit_time:type_name -> google.protobuf.Timestamp
 	3,  // 22: tessaly.v1.WriteResult.error:type_name -> tessaly.v1.Error
 	2,  // 23: tessaly.v1.WriteResult.import_outcome:type_name -> tessaly.v1.ImportOutcome
-	30, // 24: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
-	46, // 25: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
-	13, // 26: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
-	26, // 27: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
-	25, // 28: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
-	26, // 29: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
-	14, // 30: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
-	15, // 31: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
-	16, // 32: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
-	17, // 33: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
-	18, // 34: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
-	19, // 35: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
-	20, // 36: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
-	21, // 37: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
-	22, // 38: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
-	23, // 39: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
-	24, // 40: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
-	29, // 41: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
-	31, // 42: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
-	34, // 43: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
-	31, // 44: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
-	36, // 45: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
-	25, // 46: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
-	25, // 47: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
-	38, // 48: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
+	32, // 24: tessaly.v1.WriteResult.import_step:type_name -> tessaly.v1.ImportStepResult
+	48, // 25: tessaly.v1.ImportedToken.expire_time:type_name -> google.protobuf.Timestamp
+	15, // 26: tessaly.v1.ImportedToken.scope_subset:type_name -> tessaly.v1.ScopeList
+	28, // 27: tessaly.v1.ImportTokensRequest.tokens:type_name -> tessaly.v1.ImportedToken
+	27, // 28: tessaly.v1.ImportTokensResponse.results:type_name -> tessaly.v1.WriteResult
+	28, // 29: tessaly.v1.ImportStep.token:type_name -> tessaly.v1.ImportedToken
+	16, // 30: tessaly.v1.Operation.create_account:type_name -> tessaly.v1.CreateAccountRequest
+	17, // 31: tessaly.v1.Operation.update_account:type_name -> tessaly.v1.UpdateAccountRequest
+	18, // 32: tessaly.v1.Operation.delete_account:type_name -> tessaly.v1.DeleteAccountRequest
+	19, // 33: tessaly.v1.Operation.revoke_account:type_name -> tessaly.v1.RevokeAccountRequest
+	20, // 34: tessaly.v1.Operation.issue_token:type_name -> tessaly.v1.IssueTokenRequest
+	21, // 35: tessaly.v1.Operation.rotate_token:type_name -> tessaly.v1.RotateTokenRequest
+	22, // 36: tessaly.v1.Operation.update_token:type_name -> tessaly.v1.UpdateTokenRequest
+	23, // 37: tessaly.v1.Operation.delete_token:type_name -> tessaly.v1.DeleteTokenRequest
+	24, // 38: tessaly.v1.Operation.revoke_token:type_name -> tessaly.v1.RevokeTokenRequest
+	25, // 39: tessaly.v1.Operation.revoke_account_tokens:type_name -> tessaly.v1.RevokeAccountTokensRequest
+	26, // 40: tessaly.v1.Operation.revoke_prefix:type_name -> tessaly.v1.RevokePrefixRequest
+	31, // 41: tessaly.v1.Operation.import_step:type_name -> tessaly.v1.ImportStep
+	33, // 42: tessaly.v1.BatchWriteRequest.operations:type_name -> tessaly.v1.Operation
+	36, // 43: tessaly.v1.WriteStreamRequest.calls:type_name -> tessaly.v1.WriteCall
+	33, // 44: tessaly.v1.WriteCall.operation:type_name -> tessaly.v1.Operation
+	38, // 45: tessaly.v1.WriteStreamResponse.replies:type_name -> tessaly.v1.WriteReply
+	27, // 46: tessaly.v1.WriteReply.result:type_name -> tessaly.v1.WriteResult
+	27, // 47: tessaly.v1.BatchWriteResponse.results:type_name -> tessaly.v1.WriteResult
+	40, // 48: tessaly.v1.ListAccountsRequest.range:type_name -> tessaly.v1.KeyRange
 	4,  // 49: tessaly.v1.ListAccountsResponse.accounts:type_name -> tessaly.v1.Account
-	38, // 50: tessaly.v1.SearchTokensRequest.range:type_name -> tessaly.v1.KeyRange
-	47, // 51: tessaly.v1.SearchTokensRequest.expires_within:type_name -> google.protobuf.Duration
-	47, // 52: tessaly.v1.SearchTokensRequest.unused_for:type_name -> google.protobuf.Duration
+	40, // 50: tessaly.v1.SearchTokensRequest.range:type_name -> tessaly.v1.KeyRange
+	49, // 51: tessaly.v1.SearchTokensRequest.expires_within:type_name -> google.protobuf.Duration
+	49, // 52: tessaly.v1.SearchTokensRequest.unused_for:type_name -> google.protobuf.Duration
 	5,  // 53: tessaly.v1.ListTokensResponse.tokens:type_name -> tessaly.v1.Token
-	14, // 54: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
-	15, // 55: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
-	16, // 56: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
-	17, // 57: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
-	18, // 58: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
-	19, // 59: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
-	20, // 60: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
-	21, // 61: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
-	22, // 62: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
-	23, // 63: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
-	24, // 64: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
-	32, // 65: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
-	27, // 66: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
-	33, // 67: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
-	39, // 68: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
-	40, // 69: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
-	42, // 70: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
-	43, // 71: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
-	44, // 72: tessaly.v1.RegistryService.SearchTokens:input_type -> tessaly.v1.SearchTokensRequest
-	8,  // 73: tessaly.v1.RegistryService.CreateFederationRule:input_type -> tessaly.v1.CreateFederationRuleRequest
-	10, // 74: tessaly.v1.RegistryService.ListFederationRules:input_type -> tessaly.v1.ListFederationRulesRequest
-	9,  // 75: tessaly.v1.RegistryService.RevokeFederationRule:input_type -> tessaly.v1.RevokeFederationRuleRequest
-	25, // 76: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
-	25, // 77: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
-	25, // 78: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
-	25, // 79: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
-	25, // 80: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
-	25, // 81: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
-	25, // 82: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
-	25, // 83: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
-	25, // 84: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
-	25, // 85: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
-	25, // 86: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
-	37, // 87: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
-	28, // 88: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
-	35, // 89: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
-	4,  // 90: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
-	41, // 91: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
-	5,  // 92: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
-	45, // 93: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
-	45, // 94: tessaly.v1.RegistryService.SearchTokens:output_type -> tessaly.v1.ListTokensResponse
-	25, // 95: tessaly.v1.RegistryService.CreateFederationRule:output_type -> tessaly.v1.WriteResult
-	11, // 96: tessaly.v1.RegistryService.ListFederationRules:output_type -> tessaly.v1.ListFederationRulesResponse
-	25, // 97: tessaly.v1.RegistryService.RevokeFederationRule:output_type -> tessaly.v1.WriteResult
-	76, // [76:98] is the sub-list for method output_type
-	54, // [54:76] is the sub-list for method input_type
+	16, // 54: tessaly.v1.RegistryService.CreateAccount:input_type -> tessaly.v1.CreateAccountRequest
+	17, // 55: tessaly.v1.RegistryService.UpdateAccount:input_type -> tessaly.v1.UpdateAccountRequest
+	18, // 56: tessaly.v1.RegistryService.DeleteAccount:input_type -> tessaly.v1.DeleteAccountRequest
+	19, // 57: tessaly.v1.RegistryService.RevokeAccount:input_type -> tessaly.v1.RevokeAccountRequest
+	20, // 58: tessaly.v1.RegistryService.IssueToken:input_type -> tessaly.v1.IssueTokenRequest
+	21, // 59: tessaly.v1.RegistryService.RotateToken:input_type -> tessaly.v1.RotateTokenRequest
+	22, // 60: tessaly.v1.RegistryService.UpdateToken:input_type -> tessaly.v1.UpdateTokenRequest
+	23, // 61: tessaly.v1.RegistryService.DeleteToken:input_type -> tessaly.v1.DeleteTokenRequest
+	24, // 62: tessaly.v1.RegistryService.RevokeToken:input_type -> tessaly.v1.RevokeTokenRequest
+	25, // 63: tessaly.v1.RegistryService.RevokeAccountTokens:input_type -> tessaly.v1.RevokeAccountTokensRequest
+	26, // 64: tessaly.v1.RegistryService.RevokePrefix:input_type -> tessaly.v1.RevokePrefixRequest
+	34, // 65: tessaly.v1.RegistryService.BatchWrite:input_type -> tessaly.v1.BatchWriteRequest
+	29, // 66: tessaly.v1.RegistryService.ImportTokens:input_type -> tessaly.v1.ImportTokensRequest
+	35, // 67: tessaly.v1.RegistryService.WriteStream:input_type -> tessaly.v1.WriteStreamRequest
+	41, // 68: tessaly.v1.RegistryService.GetAccount:input_type -> tessaly.v1.GetAccountRequest
+	42, // 69: tessaly.v1.RegistryService.ListAccounts:input_type -> tessaly.v1.ListAccountsRequest
+	44, // 70: tessaly.v1.RegistryService.GetToken:input_type -> tessaly.v1.GetTokenRequest
+	45, // 71: tessaly.v1.RegistryService.ListTokens:input_type -> tessaly.v1.ListTokensRequest
+	46, // 72: tessaly.v1.RegistryService.SearchTokens:input_type -> tessaly.v1.SearchTokensRequest
+	8,  // 73: tessaly.v1.RegistryService.ExchangeAssertion:input_type -> tessaly.v1.ExchangeAssertionRequest
+	10, // 74: tessaly.v1.RegistryService.CreateFederationRule:input_type -> tessaly.v1.CreateFederationRuleRequest
+	12, // 75: tessaly.v1.RegistryService.ListFederationRules:input_type -> tessaly.v1.ListFederationRulesRequest
+	11, // 76: tessaly.v1.RegistryService.RevokeFederationRule:input_type -> tessaly.v1.RevokeFederationRuleRequest
+	27, // 77: tessaly.v1.RegistryService.CreateAccount:output_type -> tessaly.v1.WriteResult
+	27, // 78: tessaly.v1.RegistryService.UpdateAccount:output_type -> tessaly.v1.WriteResult
+	27, // 79: tessaly.v1.RegistryService.DeleteAccount:output_type -> tessaly.v1.WriteResult
+	27, // 80: tessaly.v1.RegistryService.RevokeAccount:output_type -> tessaly.v1.WriteResult
+	27, // 81: tessaly.v1.RegistryService.IssueToken:output_type -> tessaly.v1.WriteResult
+	27, // 82: tessaly.v1.RegistryService.RotateToken:output_type -> tessaly.v1.WriteResult
+	27, // 83: tessaly.v1.RegistryService.UpdateToken:output_type -> tessaly.v1.WriteResult
+	27, // 84: tessaly.v1.RegistryService.DeleteToken:output_type -> tessaly.v1.WriteResult
+	27, // 85: tessaly.v1.RegistryService.RevokeToken:output_type -> tessaly.v1.WriteResult
+	27, // 86: tessaly.v1.RegistryService.RevokeAccountTokens:output_type -> tessaly.v1.WriteResult
+	27, // 87: tessaly.v1.RegistryService.RevokePrefix:output_type -> tessaly.v1.WriteResult
+	39, // 88: tessaly.v1.RegistryService.BatchWrite:output_type -> tessaly.v1.BatchWriteResponse
+	30, // 89: tessaly.v1.RegistryService.ImportTokens:output_type -> tessaly.v1.ImportTokensResponse
+	37, // 90: tessaly.v1.RegistryService.WriteStream:output_type -> tessaly.v1.WriteStreamResponse
+	4,  // 91: tessaly.v1.RegistryService.GetAccount:output_type -> tessaly.v1.Account
+	43, // 92: tessaly.v1.RegistryService.ListAccounts:output_type -> tessaly.v1.ListAccountsResponse
+	5,  // 93: tessaly.v1.RegistryService.GetToken:output_type -> tessaly.v1.Token
+	47, // 94: tessaly.v1.RegistryService.ListTokens:output_type -> tessaly.v1.ListTokensResponse
+	47, // 95: tessaly.v1.RegistryService.SearchTokens:output_type -> tessaly.v1.ListTokensResponse
+	9,  // 96: tessaly.v1.RegistryService.ExchangeAssertion:output_type -> tessaly.v1.ExchangeAssertionResponse
+	27, // 97: tessaly.v1.RegistryService.CreateFederationRule:output_type -> tessaly.v1.WriteResult
+	13, // 98: tessaly.v1.RegistryService.ListFederationRules:output_type -> tessaly.v1.ListFederationRulesResponse
+	27, // 99: tessaly.v1.RegistryService.RevokeFederationRule:output_type -> tessaly.v1.WriteResult
+	77, // [77:100] is the sub-list for method output_type
+	54, // [54:77] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -4187,12 +4323,12 @@ func file_api_tessaly_v1_registry_proto_init() {
 		return
 	}
 	file_api_tessaly_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_tessaly_v1_registry_proto_msgTypes[28].OneofWrappers = []any{
+	file_api_tessaly_v1_registry_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_tessaly_v1_registry_proto_msgTypes[30].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_UpdateAccount)(nil),
 		(*Operation_DeleteAccount)(nil),
@@ -4212,7 +4348,7 @@ func file_api_tessaly_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_v1_registry_proto_rawDesc), len(file_api_tessaly_v1_registry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,7 @@ const (
 	RegistryService_GetToken_FullMethodName             = "/tessaly.v1.RegistryService/GetToken"
 	RegistryService_ListTokens_FullMethodName           = "/tessaly.v1.RegistryService/ListTokens"
 	RegistryService_SearchTokens_FullMethodName         = "/tessaly.v1.RegistryService/SearchTokens"
+	RegistryService_ExchangeAssertion_FullMethodName    = "/tessaly.v1.RegistryService/ExchangeAssertion"
 	RegistryService_CreateFederationRule_FullMethodName = "/tessaly.v1.RegistryService/CreateFederationRule"
 	RegistryService_ListFederationRules_FullMethodName  = "/tessaly.v1.RegistryService/ListFederationRules"
 	RegistryService_RevokeFederationRule_FullMethodName = "/tessaly.v1.RegistryService/RevokeFederationRule"
@@ -92,6 +93,8 @@ type RegistryServiceClient interface {
 	// SearchTokens lists the matching tokens of many accounts, one shard after another. A call reads a bounded number of
 	// records, so a page can be empty before the last.
 	SearchTokens(ctx context.Context, in *SearchTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	// ExchangeAssertion is the JWT bearer grant of POST /oauth2/token, for any authenticated caller. Each call issues another token.
+	ExchangeAssertion(ctx context.Context, in *ExchangeAssertionRequest, opts ...grpc.CallOption) (*ExchangeAssertionResponse, error)
 	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
 	CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// ListFederationRules omits the rules that were revoked by name or ID.
@@ -301,6 +304,16 @@ func (c *registryServiceClient) SearchTokens(ctx context.Context, in *SearchToke
 	return out, nil
 }
 
+func (c *registryServiceClient) ExchangeAssertion(ctx context.Context, in *ExchangeAssertionRequest, opts ...grpc.CallOption) (*ExchangeAssertionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeAssertionResponse)
+	err := c.cc.Invoke(ctx, RegistryService_ExchangeAssertion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *registryServiceClient) CreateFederationRule(ctx context.Context, in *CreateFederationRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
@@ -380,6 +393,8 @@ type RegistryServiceServer interface {
 	// SearchTokens lists the matching tokens of many accounts, one shard after another. A call reads a bounded number of
 	// records, so a page can be empty before the last.
 	SearchTokens(context.Context, *SearchTokensRequest) (*ListTokensResponse, error)
+	// ExchangeAssertion is the JWT bearer grant of POST /oauth2/token, for any authenticated caller. Each call issues another token.
+	ExchangeAssertion(context.Context, *ExchangeAssertionRequest) (*ExchangeAssertionResponse, error)
 	// CreateFederationRule returns the rule's ID as token_id. If an identical rule has the name, it returns that one.
 	CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error)
 	// ListFederationRules omits the rules that were revoked by name or ID.
@@ -452,6 +467,9 @@ func (UnimplementedRegistryServiceServer) ListTokens(context.Context, *ListToken
 }
 func (UnimplementedRegistryServiceServer) SearchTokens(context.Context, *SearchTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SearchTokens not implemented")
+}
+func (UnimplementedRegistryServiceServer) ExchangeAssertion(context.Context, *ExchangeAssertionRequest) (*ExchangeAssertionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeAssertion not implemented")
 }
 func (UnimplementedRegistryServiceServer) CreateFederationRule(context.Context, *CreateFederationRuleRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateFederationRule not implemented")
@@ -814,6 +832,24 @@ func _RegistryService_SearchTokens_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RegistryService_ExchangeAssertion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeAssertionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegistryServiceServer).ExchangeAssertion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RegistryService_ExchangeAssertion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegistryServiceServer).ExchangeAssertion(ctx, req.(*ExchangeAssertionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RegistryService_CreateFederationRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateFederationRuleRequest)
 	if err := dec(in); err != nil {
@@ -946,6 +982,10 @@ var RegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SearchTokens",
 			Handler:    _RegistryService_SearchTokens_Handler,
+		},
+		{
+			MethodName: "ExchangeAssertion",
+			Handler:    _RegistryService_ExchangeAssertion_Handler,
 		},
 		{
 			MethodName: "CreateFederationRule",

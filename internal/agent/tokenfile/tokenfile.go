@@ -1,4 +1,4 @@
-// Package tokenfile keeps a valid token in a file, by exchanging a workload's JWT at the gateways' token endpoint.
+// Package tokenfile keeps a valid token in a file, by exchanging a workload's JWT at a gateway.
 package tokenfile
 
 import (
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/base/atomicfile"
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -50,10 +51,16 @@ type Renewer struct {
 	hasWritten atomic.Bool
 }
 
-// New returns a Renewer that uses the gateways of registryClient, which was built from clientOptions.
-func New(options Options, registryClient *client.Client, clientOptions client.Options) *Renewer {
-	endpoint := newEndpoint(options, registryClient, clientOptions)
-	return &Renewer{options: options, logger: clientOptions.Logger, checkToken: registryClient.Check, exchange: endpoint.exchangeAssertion}
+// New returns a Renewer that uses the gateways of registryClient.
+func New(options Options, registryClient *client.Client, logger *slog.Logger) *Renewer {
+	registry := tessalyv1.NewRegistryServiceClient(registryClient.Connection())
+	exchange := func(ctx context.Context, assertion string) (string, time.Duration, error) {
+		issued, err := registry.ExchangeAssertion(ctx, &tessalyv1.ExchangeAssertionRequest{
+			Assertion: assertion, Account: options.Account, Scopes: options.Scopes, Audiences: options.Audiences,
+		})
+		return issued.GetToken(), time.Duration(issued.GetLifetimeSeconds()) * time.Second, err
+	}
+	return &Renewer{options: options, logger: logger, checkToken: registryClient.Check, exchange: exchange}
 }
 
 // CheckFiles fails if IdentityFile is unusable, or if the directory of TokenFile is not writable.
