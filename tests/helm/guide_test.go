@@ -23,6 +23,7 @@ import (
 const (
 	liveCommand  = "kubectl -n tessaly exec deploy/tessaly-admin -- tessaly "
 	vaultCommand = "kubectl -n tessaly-vault exec deploy/tessaly-vault-admin -- tessaly "
+	listPodIDs   = "kubectl get pods -A -l statefulset.kubernetes.io/pod-name -o jsonpath='{.items[*].metadata.uid}'"
 )
 
 // testValues adapts the charts to one small machine, whose loopback address can have only one agent.
@@ -51,8 +52,8 @@ func TestKubernetesGuide(t *testing.T) {
 		return
 	}
 	scripts, values := listGuideBlocks(t, "sh"), listGuideBlocks(t, "yaml")[0]+testValues
-	require.Len(t, scripts, 4)
-	installation, upgrade, addition, removal := scripts[0], scripts[1], scripts[2], scripts[3]
+	require.Len(t, scripts, 5)
+	installation, upgrade, addition, removal, enlargement := scripts[0], scripts[1], scripts[2], scripts[3], scripts[4]
 	startTime := time.Now()
 	logStep := func(name string) { t.Logf("step=%s elapsed=%.0fs", name, time.Since(startTime).Seconds()) }
 	c := startCluster(t, loadImage(t, os.Getenv(imageVariable)))
@@ -73,7 +74,6 @@ func TestKubernetesGuide(t *testing.T) {
 
 	logStep("scale")
 	c.writeFile("values.yaml", strings.Replace(values, "tessaly:1", "tessaly:2", 1)+"  enabled: true\n")
-	const listPodIDs = "kubectl get pods -A -l statefulset.kubernetes.io/pod-name -o jsonpath='{.items[*].metadata.uid}'"
 	originalPodIDs := c.runScript(listPodIDs)
 	c.runScript(addition)
 	c.waitUntilHealthy(9)
@@ -89,6 +89,9 @@ func TestKubernetesGuide(t *testing.T) {
 		require.Equal(t, "registry.example.com/tessaly:2", pod.Spec.Containers[0].Image, "pod=%s", name)
 	}
 
+	logStep("enlarge")
+	c.requireEnlargement(enlargement)
+
 	logStep("verify")
 	c.waitUntilHealthy(3)
 	load.requireAllWrites()
@@ -96,6 +99,21 @@ func TestKubernetesGuide(t *testing.T) {
 	c.requireAgentStatus(load.listPairs()[0].revoked, http.StatusUnauthorized)
 	c.waitForOutput(vaultCommand+"vault status --json | jq -c '[.copies[] | .archived_through != null and (.gaps | length) == 0]'",
 		"[true,true,true]")
+}
+
+func (c *testCluster) requireEnlargement(script string) {
+	const upgradeChart = "helm upgrade %[1]s deploy/helm/%[1]s -n %[1]s -f values.yaml --set %[2]s"
+	originalPodIDs := c.runScript(listPodIDs)
+	for chart, key := range map[string]string{"tessaly": "store.storage", "tessaly-vault": "vault.storage"} {
+		require.Contains(c.t, c.runScript("! "+fmt.Sprintf(upgradeChart, chart, "image=other,"+key+"=900Gi 2>&1")), "Enlarge the volumes")
+	}
+	require.NotContains(c.t, c.runScript("kubectl get statefulsets,deployments -A -o jsonpath='{..image}'"), "other")
+
+	c.runScript(script)
+	c.runScript(fmt.Sprintf(upgradeChart, "tessaly", "store.storage=204800Mi"))
+	c.waitForOutput("kubectl -n tessaly get statefulsets -l app.kubernetes.io/component=store -o jsonpath='{.items[*].status.readyReplicas}'", "2 2 2")
+	c.waitForOutput("kubectl -n tessaly get pvc,statefulsets -o jsonpath='{..requests.storage}' | xargs -n 1 | sort -u", "200Gi")
+	require.Equal(c.t, originalPodIDs, c.runScript(listPodIDs))
 }
 
 func (c *testCluster) waitForOutput(script, expected string) {

@@ -3,7 +3,9 @@
 package helm
 
 import (
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -62,4 +64,16 @@ func TestImageIsReproducible(t *testing.T) {
 	require.Equal(t, expected, actual)
 	runProgram(t.Context(), t, "cmp", filepath.Join(firstDirectory, "image.tar"), filepath.Join(secondDirectory, "image.tar"))
 	require.Equal(t, "65532:65532", loadImage(t, firstDirectory).Config.User)
+}
+
+func TestImageTrustsPublicCAs(t *testing.T) {
+	_, directory := buildImage(t, repositoryDirectory)
+	encoded := runProgram(t.Context(), t, "tar", "-xzOf", loadImage(t, directory).layerFile, "etc/ssl/certs/ca-certificates.crt")
+	var names []string
+	for block, rest := pem.Decode([]byte(encoded)); block != nil; block, rest = pem.Decode(rest) {
+		root, err := x509.ParseCertificate(block.Bytes)
+		require.NoError(t, err)
+		names = append(names, root.Subject.CommonName)
+	}
+	require.Subset(t, names, []string{"ISRG Root X1", "Amazon Root CA 1", "GTS Root R1", "DigiCert Global Root G2"})
 }

@@ -1,10 +1,11 @@
-// Command image packs static executables into a container image without a base image, and prints its digest. The digest
-// depends only on the executables' names and contents, the architecture and the versions of Go and of this module.
+// Command image packs static executables and the public CAs into a container image without a base image, and prints its digest.
+// The digest depends only on the executables' names and contents, the architecture and the versions of Go and of this module.
 package main
 
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/pem"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"golang.org/x/crypto/x509roots/fallback/bundle"
 )
 
 // imageUser is numeric, so that a kubelet can verify runAsNonRoot.
@@ -66,11 +68,34 @@ func writeImage(outputFile, tag, architecture string, executables []string) erro
 	return err
 }
 
-// buildLayer puts the executables into /bin, owned by root and without timestamps.
+// encodePublicRoots omits the roots with a constraint, such as a date of distrust, which PEM cannot express.
+func encodePublicRoots() (encoded []byte) {
+	for root := range bundle.Roots() {
+		if root.Constraint == nil {
+			encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Certificate})...)
+		}
+	}
+	return encoded
+}
+
+func addFile(writer *tar.Writer, path string, mode int64, content []byte) error {
+	if err := writer.WriteHeader(&tar.Header{Name: path, Mode: mode, Size: int64(len(content))}); err != nil {
+		return err
+	}
+	_, err := writer.Write(content)
+	return err
+}
+
+// buildLayer puts the executables into /bin and the public CAs into /etc/ssl/certs, owned by root and without timestamps.
 func buildLayer(executables []string) (v1.Layer, error) {
 	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)
-	if err := writer.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: "bin/", Mode: 0o755}); err != nil {
+	for _, directory := range []string{"bin/", "etc/", "etc/ssl/", "etc/ssl/certs/"} {
+		if err := writer.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: directory, Mode: 0o755}); err != nil {
+			return nil, err
+		}
+	}
+	if err := addFile(writer, "etc/ssl/certs/ca-certificates.crt", 0o644, encodePublicRoots()); err != nil {
 		return nil, err
 	}
 	for _, path := range executables {
@@ -78,10 +103,7 @@ func buildLayer(executables []string) (v1.Layer, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := writer.WriteHeader(&tar.Header{Name: "bin/" + filepath.Base(path), Mode: 0o755, Size: int64(len(content))}); err != nil {
-			return nil, err
-		}
-		if _, err := writer.Write(content); err != nil {
+		if err := addFile(writer, "bin/"+filepath.Base(path), 0o755, content); err != nil {
 			return nil, err
 		}
 	}

@@ -29,7 +29,7 @@ live:
   caConfigMap: live-ca
 
 vault:
-  # The Secret with each copy's keyring, under the key ZONE.json. A pod mounts only its own.
+  # The Secret with each copy's keyring, under the key ZONE.json, with the zone's name. A pod mounts only its own.
   keysSecret: vault-keys
   # A Secret to mount at /etc/tessaly, for storage.s3.credentials_file and storage.s3.ca_file.
   s3Secret: ""

@@ -8,14 +8,14 @@ tls.key_file = "${TESSALY_NAME}/tls.key"
 tls.vault_ca_file = "${TESSALY_NAME}/ca.crt"
 {{- include "tessaly.renderSettings" .Values.vault.settings }}
 nodes = [
-{{- range .Values.zones }}
+{{- range include "tessaly.listZones" . | splitList " " }}
   {{- $name := printf "%s-%s-0" $.Release.Name . }}
   {name = "{{ $name }}", zone = "{{ . }}", address = "{{ $name }}.{{ include "tessaly.renderNodeDomain" $ }}:7400"},
 {{- end }}
 ]
 
 [stores]
-{{- range .Values.zones }}
+{{- range include "tessaly.listZones" . | splitList " " }}
 {{- $name := printf "%s-store-%s-0" $.Values.live.release . }}
 {{ $name }} = "{{ $name }}.{{ $.Values.live.release }}-nodes.{{ $.Values.live.namespace }}.svc.{{ $.Values.clusterDomain }}:7402"
 {{- end }}
@@ -33,7 +33,7 @@ data:
 {{- include "tessaly.renderNodeService" . }}
 {{- include "tessaly.renderDisruptionBudget" (dict "root" . "component" "vault") }}
 {{- $servers := dict }}
-{{- range $zone := .Values.zones }}
+{{- range $zone := include "tessaly.listZones" . | splitList " " }}
 {{- $name := printf "%s-%s-0" $.Release.Name $zone }}
 {{- $_ := set $servers $name $zone }}
 {{- $arguments := dict "root" $ "component" "vault" "zone" $zone "readinessPath" "/readyz" }}
@@ -89,6 +89,6 @@ spec:
               - secret: {name: {{ quote . }}}
               {{- end }}
               {{- include "tessaly.renderCertificateSource" $name | nindent 14 }}
-  {{- include "tessaly.renderVolumeClaim" $.Values.vault | nindent 2 }}
+  {{- include "tessaly.renderVolumeClaim" (dict "root" $ "component" "vault" "name" (print $.Release.Name "-" $zone)) | nindent 2 }}
 {{- end }}
 {{- include "tessaly.renderAdminPod" (dict "root" . "role" "vault-operator" "profileVariable" "TESSALY_VAULT_CONFIG" "servers" $servers) }}

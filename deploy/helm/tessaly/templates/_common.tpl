@@ -4,18 +4,32 @@
 {{- if not (and (kindIs "string" .Values.clusterID) (regexMatch "^[a-z0-9]([a-z0-9._-]{0,61}[a-z0-9])?$" .Values.clusterID)) }}
   {{- fail (printf "clusterID=%s, expected a string of 1 to 63 characters of a-z, 0-9, '.', '_' and '-'" (toJson .Values.clusterID)) }}
 {{- end }}
-{{- if or (lt (len .Values.zones) 3) (ne (len .Values.zones) (len (uniq .Values.zones))) }}
-  {{- fail (printf "zones=%v, expected at least three zones, each once" .Values.zones) }}
-{{- end }}
 {{- range .Values.zones }}
-  {{- /* A StatefulSet with a name of over 52 characters is accepted, but cannot create pods. */}}
-  {{- if not (and (kindIs "string" .) (regexMatch "^[a-z0-9-]{2,43}$" (print $.Release.Name .))) }}
-    {{- fail (printf "release=%s zone=%s, expected strings of a-z, 0-9 and '-' with at most 43 characters together" $.Release.Name (toJson .)) }}
+  {{- if not (and (kindIs "string" .) (regexMatch "^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$" (toString .))) }}
+    {{- fail (printf "zone=%s, expected strings that are valid label values" (toJson .)) }}
   {{- end }}
+  {{- /* A StatefulSet with a name of over 52 characters is accepted, but cannot create pods. */}}
+  {{- if not (regexMatch "^[a-z0-9-]{2,43}$" (print $.Release.Name (include "tessaly.renderZoneName" .))) }}
+    {{- fail (printf "release=%s zone=%s, expected a release name without '.', and at most 43 characters together" $.Release.Name .) }}
+  {{- end }}
+{{- end }}
+{{- $zones := include "tessaly.listZones" . | splitList " " }}
+{{- if or (lt (len $zones) 3) (ne (len $zones) (len (uniq $zones))) }}
+  {{- fail (printf "zones=%v have the names %v, expected at least three zones, each once" .Values.zones $zones) }}
 {{- end }}
 {{- if not (has (toString .Values.rollingZone) (append .Values.zones "")) }}
   {{- fail (printf "rollingZone=%v, expected one of zones=%v" .Values.rollingZone .Values.zones) }}
 {{- end }}
+{{- end }}
+
+{{/* The name of a zone in the registry and in objects' names. Argument: its label value. */}}
+{{- define "tessaly.renderZoneName" -}}
+{{ toString . | lower | replace "." "-" | replace "_" "-" }}
+{{- end }}
+
+{{/* The zones' names, separated by spaces. Every template's argument "zone" is one of them. */}}
+{{- define "tessaly.listZones" -}}
+{{ include "tessaly.renderZoneName" (join " " .Values.zones) }}
 {{- end }}
 
 {{/* Arguments: root, component, and optionally zone. */}}
@@ -40,7 +54,7 @@
 {{/* Kubernetes rolls workloads independently, so all zones but one must not roll. Arguments: root, zone. */}}
 {{- define "tessaly.renderUpdateStrategy" -}}
 updateStrategy:
-  type: {{ eq .zone (toString .root.Values.rollingZone) | ternary "RollingUpdate" "OnDelete" }}
+  type: {{ eq .zone (include "tessaly.renderZoneName" .root.Values.rollingZone) | ternary "RollingUpdate" "OnDelete" }}
 {{- end }}
 
 {{- define "tessaly.renderPodDefaults" -}}
@@ -67,8 +81,12 @@ terminationMessagePolicy: FallbackToLogsOnError
 
 {{/* Arguments: root, component, zone. */}}
 {{- define "tessaly.renderPlacement" -}}
-{{- $values := get .root.Values .component -}}
-nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" .zone) $values.nodeSelector | toJson }}
+{{- $values := get .root.Values .component }}
+{{- range $label := .root.Values.zones }}
+{{- if eq (include "tessaly.renderZoneName" $label) $.zone -}}
+nodeSelector: {{ merge (dict "topology.kubernetes.io/zone" $label) $values.nodeSelector | toJson }}
+{{- end }}
+{{- end }}
 {{- with $values.tolerations }}
 tolerations: {{ toJson . }}
 {{- end }}
@@ -95,14 +113,35 @@ readinessProbe:
   failureThreshold: 2
 {{- end }}
 
-{{/* Argument: the values of a store or a vault node. */}}
+{{/* The bytes of a quantity. The API server rewrites one such as 1024Gi as 1Ti. */}}
+{{- define "tessaly.countBytes" -}}
+{{- $factors := dict "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "P" 1e15 "Ki" 0x1p10 "Mi" 0x1p20 "Gi" 0x1p30 "Ti" 0x1p40 "Pi" 0x1p50 }}
+{{- $suffix := regexFind "[A-Za-z]*$" (toString .) }}
+{{- mulf (trimSuffix $suffix (toString .)) (get $factors $suffix) | ceil | int64 }}
+{{- end }}
+
+{{/*
+Kubernetes refuses a change of a claim template, but only after Helm has changed other objects. So the rendering fails instead.
+Arguments: root, component, and the name of the StatefulSet.
+*/}}
 {{- define "tessaly.renderVolumeClaim" -}}
+{{- $values := get .root.Values .component }}
+{{- with lookup "apps/v1" "StatefulSet" .root.Release.Namespace .name }}
+  {{- $claim := (first .spec.volumeClaimTemplates).spec }}
+  {{- $size := $claim.resources.requests.storage }}
+  {{- $class := $claim.storageClassName | default "" }}
+  {{- if ne (include "tessaly.countBytes" $size) (include "tessaly.countBytes" $values.storage) }}
+    {{- fail (printf "%s.storage=%v, but statefulset=%s has %v. Follow \"Enlarge the volumes\" in docs/kubernetes.md" $.component $values.storage $.name $size) }}
+  {{- else if ne $class ($values.storageClassName | default "") }}
+    {{- fail (printf "%s.storageClassName=%q, expected %q, because statefulset=%s cannot change it" $.component $values.storageClassName $class $.name) }}
+  {{- end }}
+{{- end -}}
 volumeClaimTemplates:
   - metadata: {name: data}
     spec:
       accessModes: [ReadWriteOnce]
-      resources: {requests: {storage: {{ quote .storage }}}}
-      {{- with .storageClassName }}
+      resources: {requests: {storage: {{ quote $values.storage }}}}
+      {{- with $values.storageClassName }}
       storageClassName: {{ quote . }}
       {{- end }}
 {{- end }}

@@ -11,7 +11,7 @@
 {{- else if lt $replicaCount 1 }}
   {{- fail (printf "%s.replicasPerZone=%d, expected at least 1" .component $replicaCount) }}
 {{- end }}
-{{- range $zone := .root.Values.zones }}
+{{- range $zone := include "tessaly.listZones" .root | splitList " " }}
   {{- range until $replicaCount }}
     {{- $_ := set $pods (printf "%s-%s-%s-%d" $.root.Release.Name $.component $zone .) $zone }}
   {{- end }}

@@ -3,7 +3,7 @@
 {{- $gateways := include "tessaly.listPods" (dict "root" . "component" "gateway") | fromJson }}
 {{- include "tessaly.renderCertificate" (dict "root" . "name" $name "role" "client" "query" "scope=tessaly:check") }}
 {{- include "tessaly.renderProfile" (dict "root" . "name" $name "zone" "${TESSALY_ZONE}" "servers" $gateways) }}
-{{- range $zone := .Values.zones }}
+{{- range $zone := include "tessaly.listZones" . | splitList " " }}
 {{- $arguments := dict "root" $ "component" "agent" "zone" $zone }}
 {{- $labels := include "tessaly.renderLabels" $arguments }}
 ---

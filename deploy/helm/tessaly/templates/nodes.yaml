@@ -2,7 +2,7 @@
 {{- $values := get $.Values $component }}
 {{- $isStore := eq $component "store" }}
 {{- include "tessaly.renderDisruptionBudget" (dict "root" $ "component" $component) }}
-{{- range $zone := $.Values.zones }}
+{{- range $zone := include "tessaly.listZones" $ | splitList " " }}
 {{- $arguments := dict "root" $ "component" $component "zone" $zone "readinessPath" (ternary "/readyz" "/readyz/gateway" $isStore) }}
 {{- $labels := include "tessaly.renderLabels" $arguments }}
 {{- if eq $component "edge" }}
@@ -84,7 +84,7 @@ spec:
         # The runtime directory proves that the disk is not an older copy only if it is in memory.
         - {name: runtime, emptyDir: {medium: Memory}}
   {{- if $isStore }}
-  {{- include "tessaly.renderVolumeClaim" $values | nindent 2 }}
+  {{- include "tessaly.renderVolumeClaim" (dict "root" $ "component" $component "name" (print $.Release.Name "-store-" $zone)) | nindent 2 }}
   {{- else }}
         - {name: data, emptyDir: {}}
   {{- end }}
