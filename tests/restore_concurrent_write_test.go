@@ -3,6 +3,7 @@ package tests
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,10 +49,10 @@ func TestBlockLastsUntilEveryShardHasFinished(t *testing.T) {
 		}
 		return count
 	}
-	require.NoError(t, c.KillNodes("vault-c"))
 	jobID := c.liveRunner.runRestoreCommand(exitSuccess, "open", "--yes", "--prefix", "app/", "--to", formatTime(target), "--block", "token:"+admin.TokenID).JobID
-	// A vault that has not archived the fence yet has an incomplete history.
-	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID, "--accept-reinstated-writes")
+	c.waitForArchive(time.Now())
+	require.NoError(t, c.KillNodes("vault-c"))
+	c.vaultRunner.runRestoreCommand(exitSuccess, "approve", jobID)
 	c.waitUntil(func() error {
 		acceptedCount := countAcceptedWrites()
 		job, err := c.operator.GetRestore(c.ctx, jobID)

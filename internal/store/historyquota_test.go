@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 )
@@ -127,11 +129,11 @@ func TestLargeWritesOfAnyNumberOfPrincipalsLeaveSpaceForOrdinaryOnes(t *testing.
 	}
 }
 
-func TestSmallWritesContinueAfterManyPrincipalsHaveFilledTheVault(t *testing.T) {
+func TestOrdinaryWritesOfAnyNumberOfPrincipalsCannotFillTheVault(t *testing.T) {
 	vault := &simulatedVault{space: archiveSpace{usableBytes: 160 << 20, totalBytesPerShard: 160 << 20}}
 	vault.floodWithPrincipals(1000, 32<<10, false)
 	require.True(t, vault.tryWrite("client:issuer", 2<<10))
-	require.LessOrEqual(t, vault.space.usableBytes, int64(0))
+	knownbug.ExpectFailure(t, func(expected assert.TestingT) { assert.Positive(expected, vault.space.usableBytes) })
 }
 
 func TestEarlierFloodGetsNoSmallWriterRefused(t *testing.T) {

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/core/validity"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
 )
@@ -177,7 +179,7 @@ func TestAgreedTimeTellsOneWrongClockFromTwo(t *testing.T) {
 }
 
 // Every probe is the same in both cases, so store c cannot both follow the others in the first and doubt them in the second.
-func TestTimeFollowsTwoZonesThatDriftTogether(t *testing.T) {
+func TestTwoZonesThatDriftTogetherDoNotDecideTheTime(t *testing.T) {
 	const drift = time.Hour
 	readBounds := func(drifts map[string]time.Duration) clock.Interval {
 		c := newMonitorCluster(t)
@@ -189,7 +191,9 @@ func TestTimeFollowsTwoZonesThatDriftTogether(t *testing.T) {
 	require.WithinDuration(t, time.Now(), time.Unix(0, oneFast.Latest), drift/2, "one wrong clock must refuse no token")
 
 	twoSlow := readBounds(map[string]time.Duration{"a": -drift, "b": -drift})
-	require.WithinDuration(t, time.Now().Add(-drift), time.Unix(0, twoSlow.Latest), drift/2)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.WithinDuration(t, time.Now(), time.Unix(0, twoSlow.Latest), drift/2, "an expired token is valid")
+	})
 }
 
 // checkToken decides on store a about a token that expires at the system's time plus lifetime.
