@@ -133,3 +133,67 @@ func TestFullBacklogKeepsTheOldestEntriesAndReportsTheDiscard(t *testing.T) {
 	leader.acknowledgeArchive("a", last+1000)
 	waitUntil(t, "the vault has passed the discarded entries", func() bool { return len(leader.store.ListDiscardingShards()) == 0 })
 }
+
+// logDisk has totalBytes for the Raft log and the saved entries. The state takes no space on it.
+type logDisk struct {
+	vfs.FS
+	dataDirectory string
+	totalBytes    uint64
+}
+
+func (d logDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if path != d.dataDirectory {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	usage := vfs.DiskUsage{TotalBytes: d.totalBytes}
+	for _, directory := range []string{d.PathJoin(d.dataDirectory, raftDirectoryName), d.PathJoin(d.dataDirectory, savedDirectoryName)} {
+		names, _ := d.List(directory)
+		for _, name := range names {
+			if info, err := d.Stat(d.PathJoin(directory, name)); err == nil {
+				usage.UsedBytes += uint64(info.Size())
+			}
+		}
+	}
+	usage.AvailBytes = d.totalBytes - min(usage.UsedBytes, d.totalBytes)
+	return usage, nil
+}
+
+func TestPinnedLogDoesNotDisplaceABacklogThatFits(t *testing.T) {
+	t.Parallel()
+	// The margin leaves a budget of 32 MiB.
+	const diskBytes, retainedBytes, stepBytes, pinnedStep, stepCount = 40 << 20, 2 << 20, 1 << 20, 8, 28
+	cluster := startCluster(t, func(options *Options) {
+		truncateEagerly(options)
+		options.ArchiveCopyCount, options.Raft.RetainedLogBytes, options.Raft.SegmentSize = 2, retainedBytes, 256<<10
+		if options.DataDirectory == "/data/store-0" {
+			options.FS = logDisk{options.FS, options.DataDirectory, diskBytes}
+		}
+	})
+	node, leader := cluster.nodes[0], cluster.waitForLeader(0)
+	leader.write(buildCreateAccount("overwritten", nil))
+	replica := node.store.getReplica(0)
+	var pinnedIndex, last uint64
+	pinLog := func() {
+		if pinnedIndex > 0 {
+			replica.raft.PinLog(pinnedIndex)
+		}
+	}
+	hasSettled := func() bool {
+		pinLog()
+		disk, err := node.store.measureDisk()
+		return err == nil && disk.spareBytes >= 0 && replica.committed.Load().GetPosition().GetSequence() >= last &&
+			replica.retention.truncatableIndex.Load() >= replica.raft.FindRetentionIndex(retainedBytes)
+	}
+	for step := range stepCount {
+		if step == pinnedStep {
+			pinnedIndex = replica.getFirstIndex()
+		}
+		for range stepBytes / (128 << 10) {
+			pinLog()
+			last = leader.write(buildUpdateDocument("overwritten", 0, buildDocument(128<<10))).GetRevision()
+		}
+		waitUntil(t, "the entries beyond the retained log are saved, and the margin is free", hasSettled)
+	}
+	require.Empty(t, node.store.backlog.discards.listRuns())
+	receiveHistory(t, node.pullEntries(1), logentry.GenesisPosition(testClusterID, 0), last)
+}

@@ -79,15 +79,24 @@ func (s *Store) computeBacklogBudget(usedBytes int64, disk diskRoom) int64 {
 
 // updateBacklogBudget also records the free space.
 func (s *Store) updateBacklogBudget() (disk diskRoom) {
-	savedBytes := s.savedLog.countBytes()
-	usedBytes := s.host.Status().LogBytes + savedBytes
+	logBytes := s.host.Status().LogBytes
+	usedBytes := logBytes + s.savedLog.countBytes()
 	disk, err := s.measureDisk()
 	if err != nil {
 		s.options.Logger.Error("backlog budget ignores the free disk space", "error", err)
 	}
-	s.isBacklogLarge.Store(savedBytes > 0 && usedBytes > disk.spareBytes)
+	s.logRoomBytes.Store(logBytes + disk.spareBytes)
 	s.backlogBudgetBytes.Store(s.computeBacklogBudget(usedBytes, disk))
 	return disk
+}
+
+// getMaxHeldLogBytes is multiraft.Options.GetMaxHeldLogBytes. While there are saved entries, the log that a follower or a reader
+// holds duplicates them, so it leaves them half of the remaining space. See journal/bug-pinned-log-displaced-the-backlog.md.
+func (s *Store) getMaxHeldLogBytes() int64 {
+	if s.savedLog.countBytes() == 0 {
+		return unlimitedBytes
+	}
+	return s.logRoomBytes.Load() / 2
 }
 
 // getLogBudget returns the part of the backlog budget that the saved entries leave to the Raft log.

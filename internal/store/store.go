@@ -76,8 +76,8 @@ type Store struct {
 	completedMergeCount atomic.Uint64
 	// backlogBudgetBytes is the configured budget, lowered to fit the free disk space.
 	backlogBudgetBytes atomic.Int64
-	// isBacklogLarge is set while there are saved entries, and they and the Raft log take over half of their disk space.
-	isBacklogLarge atomic.Bool
+	// logRoomBytes is the disk space that the state, the saved entries and the margin leave to the Raft log.
+	logRoomBytes atomic.Int64
 	// freeBytes is the free space of the disk at the last maintenance step, or math.MaxInt64 if unknown.
 	freeBytes atomic.Int64
 	// unreservedBytes is the result of GetUnreservedBytes.
@@ -184,10 +184,9 @@ func (s *Store) openHost() (err error) {
 	options.Logger, options.Metrics = s.options.Logger, s.options.Metrics
 	options.HasApplyBacklog = func() bool { return s.unappliedBytes.Load() >= applyBacklogBytes }
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
-	// The margin unpins the log before it could stop writes, and a large backlog before it could displace the vault's entries.
-	options.IsLowOnSpace = func() bool {
-		return s.isBacklogLarge.Load() || s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4
-	}
+	// The margin unpins the log before it could stop writes.
+	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
+	options.GetMaxHeldLogBytes = s.getMaxHeldLogBytes
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	options.ValidateVoters = s.validateVoters
 	s.host, err = multiraft.Open(options)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +91,9 @@ type Options struct {
 	ObserveSync func(time.Duration)
 	// IsLowOnSpace must not block. While it returns true, no more log is kept for a copy of the state than for a follower.
 	IsLowOnSpace func() bool
+	// GetMaxHeldLogBytes must not block. No follower and no copy of the state keeps more log than that, or than RetainedLogBytes if
+	// that is more. The default is unlimited.
+	GetMaxHeldLogBytes func() int64
 	// IsStarved is called once per tick, and reports that the process cannot keep up with its peers' messages.
 	// Election timeouts then stand still, and leaders go on sending heartbeats. The default probes the run queue.
 	IsStarved func() bool
@@ -138,6 +142,9 @@ func (o *Options) normalize() error {
 	}
 	if o.IsLowOnSpace == nil {
 		o.IsLowOnSpace = func() bool { return false }
+	}
+	if o.GetMaxHeldLogBytes == nil {
+		o.GetMaxHeldLogBytes = func() int64 { return math.MaxInt64 }
 	}
 	if o.IsStarved == nil {
 		o.IsStarved = new(runQueueProbe).isStarved

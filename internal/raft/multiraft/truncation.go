@@ -44,20 +44,19 @@ func (h *Host) truncateLogs() error {
 func (r *Replica) chooseTruncationIndex() uint64 {
 	retainedBytes := r.host.options.RetainedLogBytes
 	index := r.log.FindRetentionIndex(retainedBytes)
-	isLowOnSpace := r.host.options.IsLowOnSpace()
-	catchUpLimit := r.log.FindRetentionIndex(catchUpRetentionFactor * min(retainedBytes, math.MaxInt64/catchUpRetentionFactor))
+	maxHeldBytes := max(r.host.options.GetMaxHeldLogBytes(), retainedBytes)
+	catchUpLimit := r.log.FindRetentionIndex(min(catchUpRetentionFactor*min(retainedBytes, math.MaxInt64/catchUpRetentionFactor), maxHeldBytes))
+	pinLimit := catchUpLimit
+	if !r.host.options.IsLowOnSpace() {
+		pinLimit = r.log.FindRetentionIndex(maxHeldBytes)
+	}
 
 	r.mutex.Lock()
 	if r.node == nil {
 		r.mutex.Unlock()
 		return 0
 	}
-	if pinnedIndex := r.findPinnedIndex(index); isLowOnSpace {
-		index = min(index, max(pinnedIndex, catchUpLimit))
-	} else {
-		index = min(index, pinnedIndex)
-	}
-	if index == 0 {
+	if index = min(index, max(r.findPinnedIndex(index), pinLimit)); index == 0 {
 		r.mutex.Unlock()
 		return 0
 	}
