@@ -165,19 +165,19 @@ func (p *movePlanner) planEvacuations() {
 			if !mustLeave && !store.isCrashLooping && !p.blocksOtherMove(uint32(group), storeID) {
 				continue
 			}
-			target := p.selectTarget(uint32(group), storeID, p.isReliable)
-			if target == nil && mustLeave {
-				target = p.selectTarget(uint32(group), storeID, p.canReceive)
+			replacements := p.listReplacements(uint32(group), storeID, p.isReliable)
+			if len(replacements) == 0 && mustLeave {
+				replacements = p.listReplacements(uint32(group), storeID, p.canReceive)
 			}
-			if target != nil {
-				p.addMove(move{uint32(group), store.node, target})
+			if len(replacements) > 0 {
+				p.addMoves(replacements[0])
 				break
 			}
 		}
 	}
 }
 
-// planBalancing moves a replica only if that narrows the difference between two stores, so it ends.
+// planBalancing moves replicas only if that lowers the sum of the squared replica counts, so it ends.
 func (p *movePlanner) planBalancing() {
 	if len(p.view.leaders) < len(p.view.groups) {
 		return
@@ -188,12 +188,21 @@ func (p *movePlanner) planBalancing() {
 			continue
 		}
 		for _, storeID := range placed.StoreIds {
-			if target := p.selectTarget(group, storeID, p.isReliable); target != nil && p.replicaCounts[storeID]-p.replicaCounts[target.StoreId] >= 2 {
-				p.addMove(move{group, p.view.stores[storeID].node, target})
+			replacements := p.listReplacements(group, storeID, p.isReliable)
+			if index := slices.IndexFunc(replacements, p.improvesBalance); index >= 0 {
+				p.addMoves(replacements[index])
 				break
 			}
 		}
 	}
+}
+
+func (p *movePlanner) improvesBalance(moves []move) bool {
+	difference := 0
+	for _, planned := range moves {
+		difference += p.replicaCounts[planned.from.StoreId] - p.replicaCounts[planned.to.StoreId]
+	}
+	return difference > len(moves)
 }
 
 // listTargets returns the eligible stores outside the group's placement that have space for it, the least loaded first.
@@ -205,28 +214,54 @@ func (p *movePlanner) listTargets(group uint32, isEligible func(storeID uint64) 
 	return targetIDs
 }
 
-// selectTarget returns the first of listTargets that the zone rule allows instead of the source, or nil.
-func (p *movePlanner) selectTarget(group uint32, sourceID uint64, isEligible func(storeID uint64) bool) *nodepb.Node {
-	otherIDs := slices.Clip(subtractIDs(p.view.groups[group].StoreIds, []uint64{sourceID}))
-	for _, targetID := range p.listTargets(group, isEligible) {
-		if moved := p.view.zones.selectVoters(append(otherIDs, targetID), p.votersPerZone); len(moved) > len(otherIDs) && p.view.zones.hasAllZones(moved) {
-			return p.view.stores[targetID].node
+// listReplacements returns the ways to take the source out of the group's placement that the zone rule allows, the smallest first.
+// One is the least loaded store that can replace it. The others move all of the group's stores in its zone to another zone,
+// because a group with several voters per zone cannot change zones one store at a time.
+func (p *movePlanner) listReplacements(group uint32, sourceID uint64, isEligible func(storeID uint64) bool) (replacements [][]move) {
+	zones, placed, targetIDs := p.view.zones, p.view.groups[group].StoreIds, p.listTargets(group, isEligible)
+	addReplacement := func(sourceIDs, targetIDs []uint64) bool {
+		moved := zones.selectVoters(slices.Concat(subtractIDs(placed, sourceIDs), targetIDs), p.votersPerZone)
+		if len(moved) < len(placed) || !zones.hasAllZones(moved) {
+			return false
+		}
+		var moves []move
+		for index, storeID := range sourceIDs {
+			moves = append(moves, move{group, p.view.stores[storeID].node, p.view.stores[targetIDs[index]].node})
+		}
+		replacements = append(replacements, moves)
+		return true
+	}
+	for _, targetID := range targetIDs {
+		if addReplacement([]uint64{sourceID}, []uint64{targetID}) {
+			break
 		}
 	}
-	return nil
+	sourceIDs, usedZones := zones.selectZone(placed, zones[sourceID]), zones.countByZone(placed)
+	for _, targetID := range targetIDs {
+		if zone := zones[targetID]; len(sourceIDs) > 1 && usedZones[zone] == 0 {
+			usedZones[zone]++
+			if zoneIDs := zones.selectZone(targetIDs, zone); len(zoneIDs) >= len(sourceIDs) {
+				addReplacement(sourceIDs, zoneIDs[:len(sourceIDs)])
+			}
+		}
+	}
+	return replacements
 }
 
-// addMove needs no capacity to redirect a move that has some, so that moves onto a store cannot block its drain.
-func (p *movePlanner) addMove(planned move) {
-	voters := p.view.leaders[planned.group].GetVoterIds()
-	switch {
-	case len(voters) > 0 && !slices.Contains(voters, planned.from.StoreId) && p.canReceive(planned.from.StoreId):
-	case p.capacity <= 0:
+// addMoves adds all of one group's moves or none. It needs no capacity to redirect a move that has some, so that moves onto a
+// store cannot block its drain.
+func (p *movePlanner) addMoves(moves []move) {
+	voters := p.view.leaders[moves[0].group].GetVoterIds()
+	newMoves := slices.DeleteFunc(slices.Clone(moves), func(planned move) bool {
+		return len(voters) > 0 && !slices.Contains(voters, planned.from.StoreId) && p.canReceive(planned.from.StoreId)
+	})
+	if len(newMoves) == len(moves) && p.capacity <= 0 {
 		return
-	default:
-		p.capacity--
 	}
-	p.recordMove(planned)
+	p.capacity -= len(newMoves)
+	for _, planned := range moves {
+		p.recordMove(planned)
+	}
 }
 
 func (p *movePlanner) recordMove(planned move) {

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
@@ -22,8 +22,80 @@ func TestReplicasReturnToAFourthZone(t *testing.T) {
 	require.Zero(t, countReplicas(m.current)[301])
 	clear(m.downFor)
 	m.converge()
-	counts := countReplicas(m.current)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, counts[301], "replica_counts=%v", counts) })
+	require.Positive(t, countReplicas(m.current)[301], "replica_counts=%v", countReplicas(m.current))
+}
+
+// applyAllMoves returns the topology once no move is planned. editView changes each view before that.
+func applyAllMoves(t require.TestingT, current *nodepb.Topology, downFor map[uint64]time.Duration, editView func(*clusterView)) *nodepb.Topology {
+	for round := 0; ; round++ {
+		require.Less(t, round, 1000, "the moves do not converge")
+		view := buildSettledView(current, downFor)
+		editView(view)
+		moves := planMoves(view, testReplaceAfter)
+		if len(moves) == 0 {
+			return current
+		}
+		current = applyMoves(current, moves)
+		for _, placed := range ListGroups(current) {
+			requireZoneRule(t, placed.StoreIds)
+		}
+	}
+}
+
+func TestReplicaCountsAfterOutagesAreAsEvenAsAfterTheBootstrap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := buildUpgradedNodes(rapid.SliceOfN(rapid.IntRange(1, 4), 3, 6).Draw(t, "stores_per_zone")...)
+		votersPerZone := rapid.IntRange(1, MaxVotersPerZone).Draw(t, "voters_per_zone")
+		for requireStoresPerZone(nodes, votersPerZone) != nil {
+			votersPerZone--
+		}
+		current, err := PlanCluster("test", nodes, 24, uint32(votersPerZone))
+		require.NoError(t, err)
+		initialCounts := countReplicas(current)
+		for range 3 {
+			downFor := map[uint64]time.Duration{}
+			for _, node := range rapid.SliceOfN(rapid.SampledFrom(nodes), 1, 4).Draw(t, "down") {
+				downFor[node.StoreId] = testNow
+			}
+			current = applyAllMoves(t, current, downFor, func(*clusterView) {})
+		}
+		counts := countReplicas(applyAllMoves(t, current, nil, func(*clusterView) {}))
+		for storeID, initialCount := range initialCounts {
+			require.InDelta(t, initialCount, counts[storeID], 3, "replica_counts=%v, initially %v", counts, initialCounts)
+		}
+	})
+}
+
+func TestReplicasLeaveTheZoneOfACrashLoopingStoreForAFourthOne(t *testing.T) {
+	current, err := PlanCluster("test", buildUpgradedNodes(2, 2, 2, 2), 12, 2)
+	require.NoError(t, err)
+	current = applyAllMoves(t, current, nil, func(view *clusterView) {
+		store := view.stores[301]
+		store.isCrashLooping = true
+		view.stores[301] = store
+	})
+	require.Zero(t, countReplicas(current)[301])
+}
+
+// The four learners on the zone's other stores take all of the capacity, and cannot become voters without the third.
+func TestMoveToAnotherZoneReturnsFromAFullDisk(t *testing.T) {
+	current, err := PlanCluster("test", buildUpgradedNodes(3, 3, 3), 2, 3)
+	require.NoError(t, err)
+	voters := slices.Clone(current.Metadata.StoreIds)
+	current.Nodes = buildUpgradedNodes(3, 3, 3, 3)
+	for _, shard := range current.Shards {
+		shard.StoreIds = []uint64{101, 102, 103, 201, 202, 203, 401, 402, 403}
+	}
+	view := buildSettledView(current, nil)
+	for group := range uint32(len(current.Shards)) {
+		view.leaders[group+1].VoterIds, view.leaders[group+1].Settled = voters, false
+	}
+	store := view.stores[401]
+	store.lowOnSpace = true
+	view.stores[401] = store
+	for _, shard := range applyMoves(current, planMoves(view, testReplaceAfter)).Shards {
+		require.ElementsMatch(t, voters, shard.StoreIds)
+	}
 }
 
 // modelLeaders maps each shard's group to the ID of the store that leads it.

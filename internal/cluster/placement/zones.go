@@ -55,6 +55,11 @@ func (z zoneMap) countByZone(storeIDs []uint64) map[string]int {
 	return counts
 }
 
+// selectZone returns the stores that are in zone, in the same order.
+func (z zoneMap) selectZone(storeIDs []uint64, zone string) []uint64 {
+	return slices.DeleteFunc(slices.Clone(storeIDs), func(storeID uint64) bool { return z[storeID] != zone })
+}
+
 func (z zoneMap) hasAllZones(storeIDs []uint64) bool {
 	return len(z.countByZone(storeIDs)) == GroupZoneCount
 }
