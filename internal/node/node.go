@@ -148,8 +148,8 @@ func (n *node) openDirectory() (err error) {
 	} else {
 		n.topology.TolerateWriteFailures(func(err error) { n.logger.Error("the topology is kept only in memory", "error", err) })
 	}
-	if member, found := n.topology.NodeByName(n.self.Name); found && member.Zone != n.self.Zone {
-		return fmt.Errorf("zone=%q, expected %q: to change a member's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)
+	if member, found := n.topology.NodeByName(n.self.Name); found && member.StoreId != 0 && member.Zone != n.self.Zone {
+		return fmt.Errorf("zone=%q, expected %q: to change a store's zone, remove it and add it with an empty data directory", n.self.Zone, member.Zone)
 	}
 	return nil
 }

@@ -86,13 +86,13 @@ func addNode(next *nodepb.Topology, added *nodepb.Node) error {
 }
 
 // updateNode also handles a store that returns with another data directory: the new store ID takes over
-// the placements of the old one, and so joins each of its groups as a learner.
+// the placements of the old one, and so joins each of its groups as a learner. Only a store's zone is fixed, since the zone rule counts it.
 func updateNode(view *clusterView, next *nodepb.Topology, updated *nodepb.Node) error {
 	node := findNode(next, updated.Name)
 	switch {
 	case node == nil:
 		return newUnknownNodeError(updated.Name)
-	case node.Zone != updated.Zone:
+	case node.Zone != updated.Zone && node.StoreId != 0:
 		return apierror.New(reasonPrecondition, "node %q has zone=%q, expected %q: remove the node and add it again", node.Name, updated.Zone, node.Zone)
 	case node.StoreId == updated.StoreId:
 	case updated.StoreId == 0:
