@@ -359,9 +359,7 @@ func (l *leader) propose(proposal *pendingProposal) bool {
 		finishJobs(jobs, convertProposalError(shard, err))
 	})
 	// A probe or the commit can overtake the return of QueueProposal.
-	l.replica.decoded.addProposal(decodedProposal{
-		previous: l.position, position: proposal.position, term: l.term, entries: proposal.entries, byteCount: len(proposal.data),
-	})
+	l.replica.decoded.addProposal(newOwnProposal(l.position, proposal.position, l.term, proposal.entries, proposal.data))
 	index, err := l.replica.raft.QueueProposal(l.term, proposal.data)
 	if cap(proposal.data) <= 2*targetProposalBytes {
 		l.buffer = proposal.data

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
@@ -14,9 +16,22 @@ type decodedProposal struct {
 	previous, position *logentry.Position
 	term               uint64
 	entries            []*logentry.Entry
-	// data is nil for an own proposal. A leader proposes each sequence of its term once, so term and previous identify that.
-	data      []byte
-	byteCount int
+	// data is nil for an own proposal, whose buffer the leader reuses. That has checksum instead, because term and previous identify a
+	// proposal only while a term has one leader, which disks that were rolled back together can break.
+	data     []byte
+	checksum uint64
+}
+
+// newOwnProposal does not retain data.
+func newOwnProposal(previous, position *logentry.Position, term uint64, entries []*logentry.Entry, data []byte) decodedProposal {
+	return decodedProposal{previous: previous, position: position, term: term, entries: entries, checksum: xxhash.Sum64(data)}
+}
+
+func (p *decodedProposal) hasData(data []byte) bool {
+	if p.data == nil {
+		return p.checksum == xxhash.Sum64(data)
+	}
+	return bytes.Equal(p.data, data)
 }
 
 // proposalCache has the decoded proposals after a replica's committed position, so that the evaluation, the answers to probes and
@@ -29,13 +44,13 @@ type proposalCache struct {
 
 // followProposal is the function of that name. The caller must not change the results.
 func (c *proposalCache) followProposal(previous *logentry.Position, term uint64, data []byte) ([]*logentry.Entry, *logentry.Position, error) {
-	if found := c.findProposal(previous.GetSequence()); found.term == term && found.byteCount == len(data) &&
-		bytes.Equal(found.previous.GetHash(), previous.GetHash()) && (found.data == nil || bytes.Equal(found.data, data)) {
+	if found := c.findProposal(previous.GetSequence()); found.term == term &&
+		bytes.Equal(found.previous.GetHash(), previous.GetHash()) && found.hasData(data) {
 		return found.entries, found.position, nil
 	}
 	entries, position, err := followProposal(previous, term, data)
 	if err == nil && len(entries) > 0 {
-		c.addProposal(decodedProposal{previous: previous, position: position, term: term, entries: entries, data: data, byteCount: len(data)})
+		c.addProposal(decodedProposal{previous: previous, position: position, term: term, entries: entries, data: data})
 	}
 	return entries, position, err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -53,9 +54,9 @@ func TestProposalCacheDecodesEqualInputOnce(t *testing.T) {
 	require.Equal(t, "b", other[0].GetPrincipal())
 }
 
-func TestOwnProposalIsNotTakenForThatOfAnotherTermOrAfterItsRefusal(t *testing.T) {
+func TestOwnProposalIsNotTakenForAnother(t *testing.T) {
 	genesis := logentry.GenesisPosition(testClusterID, 0)
-	own := decodedProposal{previous: genesis, term: 3, entries: []*logentry.Entry{buildNextEntry(genesis, "a")}, byteCount: len(encodeNextProposal(genesis, 3, "a"))}
+	own := newOwnProposal(genesis, nil, 3, []*logentry.Entry{buildNextEntry(genesis, "a")}, encodeNextProposal(genesis, 3, "a"))
 	var cache proposalCache
 	followNext := func(term uint64, principal string) *logentry.Entry {
 		entries, _, err := cache.followProposal(genesis, term, encodeNextProposal(genesis, term, principal))
@@ -67,8 +68,26 @@ func TestOwnProposalIsNotTakenForThatOfAnotherTermOrAfterItsRefusal(t *testing.T
 	require.Equal(t, "b", followNext(4, "b").GetPrincipal())
 
 	cache.addProposal(own)
+	require.Equal(t, "c", followNext(3, "c").GetPrincipal(), "a proposal of the same term and length")
+
+	cache.addProposal(own)
 	cache.removeProposal(genesis.GetSequence())
-	require.Equal(t, "c", followNext(3, "c").GetPrincipal())
+	require.NotSame(t, own.entries[0], followNext(3, "a"))
+}
+
+func BenchmarkOwnProposal(b *testing.B) {
+	for _, size := range []int{1 << 10, 10 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			var cache proposalCache
+			genesis, data := logentry.GenesisPosition(testClusterID, 0), make([]byte, size)
+			for b.Loop() {
+				cache.addProposal(newOwnProposal(genesis, nil, 3, nil, data))
+				if _, _, err := cache.followProposal(genesis, 3, data); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }
 
 func TestProposalCacheKeepsOnlyWhatCanFollowTheCommit(t *testing.T) {
