@@ -31,4 +31,4 @@ events by up to 2 s while a copy is silent. A plan reads each ancestor's issuanc
 
 ## What remains
 
-An admin token that a thief has issued is a principal of its own, and its tokens count as legitimate until the operator names it.
+An admin token that a thief has issued was a principal of its own, which [a later change](bug-minted-admin-tokens-were-legitimate.md) fixed.

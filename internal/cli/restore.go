@@ -96,7 +96,10 @@ approves it. Writes from now on take precedence over the restore.`,
 		Example: `  tessaly restore open --prefix payments/ --to 2027-01-07T14:30:00Z --block client:cleanup`,
 	}
 	command.Flags().StringVar(&jobID, "job", "", "the job's `ID`, which makes the command safe to repeat (default random)")
-	setRestoreAction(app, command, liveAuthority, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+	setRestoreAction(app, command, liveAuthorityWithHistory, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
+		if err := s.completeBlocks(ctx, jobID, &restore); err != nil {
+			return err
+		}
 		if err := app.confirm(ctx, "Open a restore of %s?", newRestoreSpecificationOutput(restore.BuildSpecification())); err != nil {
 			return err
 		}
@@ -195,6 +198,9 @@ during the restore.`,
 }
 
 func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore) error {
+	if err := s.blockDescendants(ctx, &restore); err != nil {
+		return err
+	}
 	specification := restore.BuildSpecification()
 	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
 	if err != nil {

@@ -30,7 +30,7 @@ type diffLine struct {
 	CurrentScopes    []string `json:"current_scopes,omitempty"`
 	RestoredScopes   []string `json:"restored_scopes,omitempty"`
 	RestoredDisabled bool     `json:"restored_disabled,omitempty"`
-	// UndoesOtherWriter is set if a writer is not a restore, not named by --changed-by or --block, and not a credential of DescendsFrom.
+	// UndoesOtherWriter is set if a writer is not a restore, not named by --changed-by or --block, and not a credential that descends from one of those.
 	UndoesOtherWriter bool `json:"undoes_other_writer"`
 }
 
@@ -90,7 +90,7 @@ func copyDiff(stream vaultv1.RestoreService_DiffRestoreClient, specification *te
 				IssuedBy: record.GetIssuedBy(), DescendsFrom: record.GetDescendsFrom(), ChangedFields: record.GetChangedFields(), CurrentScopes: record.GetCurrentScopes(),
 				RestoredScopes: record.GetRestoredScopes(), RestoredDisabled: record.GetRestoredDisabled(),
 				UndoesOtherWriter: slices.ContainsFunc(record.GetWriters(), func(writer string) bool {
-					isDescendant := record.GetDescendsFrom() != "" && writer == record.GetIssuedBy()
+					isDescendant := record.GetDescendsFrom() != "" && writer == record.GetIssuedBy() || slices.Contains(record.GetDescendantWriters(), writer)
 					return isOtherPrincipal(specification, writer) && !registry.IsRestorePrincipal(writer) && !isDescendant
 				}),
 			}); err != nil {

@@ -49,7 +49,9 @@ type restorePlanOutput struct {
 	RegrantedAdminAccountCount uint64            `json:"regranted_admin_account_count"`
 	RegrantedAdminAccounts     []string          `json:"regranted_admin_accounts"`
 	UndoneWrites               map[string]uint64 `json:"undone_writes"`
-	// LegitimateTokensRemoved counts those of RemovedTokens whose issuer neither --changed-by nor --block names.
+	// DescendantPrincipals maps those of UndoneWrites that descend from a principal of --changed-by or --block to that principal.
+	DescendantPrincipals map[string]string `json:"descendant_principals,omitempty"`
+	// LegitimateTokensRemoved counts those of RemovedTokens that descend from no principal of --changed-by or --block.
 	LegitimateTokensRemoved uint64                  `json:"legitimate_tokens_removed"`
 	RemovedTokens           map[string]uint64       `json:"removed_tokens_by_issuer"`
 	PrincipalAccounts       accountsByPrincipal     `json:"principal_accounts,omitempty"`
@@ -167,6 +169,7 @@ func newRestorePlanOutput(request *vaultv1.PlanRestoreRequest, plan *vaultv1.Res
 		RegrantedAdminAccountCount: plan.GetRegrantedAdminAccountCount(), RegrantedAdminAccounts: append([]string{}, plan.GetRegrantedAdminAccounts()...),
 		UndoneWrites: map[string]uint64{}, HistoryIncomplete: plan.GetHistoryIncomplete(), StaleSince: convertTimestamp(plan.GetStaleSince()),
 		ReinstatedWrites: newReinstatedWritesOutput(plan), RemovedTokens: map[string]uint64{}, RequiresAcceptance: plan.GetRequiresAcceptance(),
+		DescendantPrincipals: plan.GetDescendantPrincipals(),
 	}
 	output.JobID, output.ignoresJob = plan.GetJobId(), plan.GetJobId() != request.GetJobId()
 	output.MatchedNothing = output.ChangedBy != "" && output.countRecords() == 0
@@ -195,7 +198,11 @@ func (o *restorePlanOutput) printText(output io.Writer) {
 		return cmp.Or(cmp.Compare(o.UndoneWrites[right], o.UndoneWrites[left]), cmp.Compare(left, right))
 	})
 	printRestoreList(output, []string{"PRINCIPAL", "WRITES TO UNDO"}, uint64(len(principals)), convertAll(principals, func(principal string) []string {
-		return []string{o.PrincipalAccounts.describe(principal), strconv.FormatUint(o.UndoneWrites[principal], 10)}
+		description := o.PrincipalAccounts.describe(principal)
+		if ancestor := o.DescendantPrincipals[principal]; ancestor != "" {
+			description += ", which descends from " + ancestor
+		}
+		return []string{description, strconv.FormatUint(o.UndoneWrites[principal], 10)}
 	}))
 	o.ReinstatedWrites.printText(output)
 	reinstatedPrincipals := append(o.ReinstatedWrites.listPrincipals(), o.listPossiblyReinstatedPrincipals()...)

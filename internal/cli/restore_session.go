@@ -33,6 +33,8 @@ const (
 	bothAuthorities
 	// eitherAuthority uses each profile that is given.
 	eitherAuthority
+	// liveAuthorityWithHistory also uses the vault's profile if that is given.
+	liveAuthorityWithHistory
 )
 
 // restoreSession holds a restore command's clients. The one of an authority that is not in use is nil.
@@ -51,8 +53,11 @@ type restoreSession struct {
 // runRestoreSession opens the clients of authority for the duration of run.
 func (app *application) runRestoreSession(authority restoreAuthority, run func(*restoreSession) error) (err error) {
 	usesLive, usesVault := authority != vaultAuthority, authority != liveAuthority
+	if authority == eitherAuthority || authority == liveAuthorityWithHistory {
+		usesVault = cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""
+	}
 	if authority == eitherAuthority {
-		usesLive, usesVault = app.getProfilePath() != "", cmp.Or(app.vaultConfigPath, os.Getenv(vaultProfileVariable)) != ""
+		usesLive = app.getProfilePath() != ""
 		if !usesLive && !usesVault {
 			return newUsageError("no profile: pass --config FILE or --vault-config FILE, or set %s or %s", profileVariable, vaultProfileVariable)
 		}

@@ -55,7 +55,7 @@ type issuedTokenOutput struct {
 type issuerRevocation struct {
 	*restoreSession
 	flags    *issuerFlags
-	tracer   eventfeed.IssuanceTracer
+	tracer   *eventfeed.IssuanceTracer
 	nextTime int64
 	output   issuerRevocationOutput
 }
@@ -71,7 +71,7 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 		return err
 	}
 	return app.runRestoreSession(bothAuthorities, func(s *restoreSession) error {
-		r := &issuerRevocation{restoreSession: s, flags: flags, tracer: eventfeed.IssuanceTracer{Principal: flags.principal}, nextTime: since}
+		r := &issuerRevocation{restoreSession: s, flags: flags, tracer: s.vault.newIssuanceTracer(app.timeout, flags.principal), nextTime: since}
 		r.output = issuerRevocationOutput{
 			Principal: flags.principal, Since: timestamp(time.Unix(0, since)), DryRun: flags.isDryRun, Tokens: []issuedTokenOutput{}, Gaps: []eventGap{},
 		}
@@ -185,10 +185,10 @@ func (r *issuerRevocation) findTokens(ctx context.Context) ([]issuedTokenOutput,
 	if len(r.output.Tokens) == 0 && r.nextTime > end.UnixNano() {
 		return nil, newUsageError("--since=%s is in the future", r.output.Since)
 	}
-	found, err := r.tracer.Trace(ctx, r.vault.listEventSources(r.app.timeout), eventfeed.Query{
+	found, err := r.tracer.Trace(ctx, eventfeed.Query{
 		ShardCount: horizon.GetShardCount(), Start: eventfeed.Cursor{CommitTime: r.nextTime}, EndTime: end.UnixNano(), StallTimeout: r.app.timeout,
 	})
-	if err != nil && !errors.Is(err, eventfeed.ErrIncomplete) {
+	if err != nil {
 		return nil, err
 	}
 	tokens := convertAll(slices.DeleteFunc(found.Issuances, func(event *vaultv1.Event) bool {

@@ -15,6 +15,8 @@ import (
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/cli/importfile"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/operator/eventfeed"
 )
 
 // revokedLine is one line of a list of revocations: a token, or an account if TokenID is empty.
@@ -45,6 +47,8 @@ type revocationListOutput struct {
 	SkippedCounts   map[string]int `json:"skipped_counts"`
 	ArchivedThrough timestamp      `json:"archived_through"`
 	HasGap          bool           `json:"has_gap"`
+	// DescendantPrincipals are the admin tokens whose writes count as the principal's own.
+	DescendantPrincipals []string `json:"descendant_principals,omitempty"`
 }
 
 func newVaultRevocationsCommand(app *application) *cobra.Command {
@@ -54,8 +58,9 @@ func newVaultRevocationsCommand(app *application) *cobra.Command {
 		Use:   "revocations --principal PRINCIPAL --from TIME --output FILE",
 		Short: "List the accounts and tokens that a principal revoked",
 		Long: `Write to FILE, as JSON Lines, every account and token that a principal's revocations covered in an interval. Each is
-listed with its scopes and document, without the changes that the principal made in that interval. FILE must be
-new, and only its owner can read it. 'tessaly token reissue' takes it, and passes over the lines with a skip_reason.`,
+listed with its scopes and document, without the changes that the principal made in that interval. The admin tokens
+that it issued in the interval count as the principal. FILE must be new, and only its owner can read it.
+'tessaly token reissue' takes it, and passes over the lines with a skip_reason.`,
 		Example: `  tessaly vault revocations --principal "token:$TOKEN_ID" --from '2h ago' --output revoked.jsonl`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -110,6 +115,9 @@ func (r *revocationListOutput) copyPages(ctx context.Context, app *application, 
 	if first.err != nil {
 		return first.err
 	}
+	if err := r.addDescendants(ctx, app, request, first.value); err != nil {
+		return err
+	}
 	var started []<-chan encodedRevocationPage
 	for shard := range first.value.GetShardCount() {
 		for next := uint32(len(started)); next < min(shard+maxParallelRevocationShards, first.value.GetShardCount()); next++ {
@@ -127,6 +135,33 @@ func (r *revocationListOutput) copyPages(ctx context.Context, app *application, 
 		}
 	}
 	return ctx.Err()
+}
+
+// addDescendants adds to request the admin tokens that descend from its principal, as far as the shard of page is archived.
+func (r *revocationListOutput) addDescendants(ctx context.Context, app *application, request *vaultv1.ListRevocationsRequest, page *vaultv1.RevocationPage) error {
+	if !registry.CanIssueAdminTokens(request.GetPrincipal()) {
+		return nil
+	}
+	vault, err := app.openVaultClient(r.Copy)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	// Sub saturates, whereas UnixNano overflows.
+	convertTime := func(instant *timestamppb.Timestamp) int64 {
+		return max(int64(instant.AsTime().Sub(time.Unix(0, 0))), 0)
+	}
+	found, err := vault.traceAdminTokens(ctx, app.timeout, eventfeed.Query{
+		ShardCount: page.GetShardCount(), Start: eventfeed.Cursor{CommitTime: convertTime(request.GetStartTime())},
+		EndTime: min(convertTime(request.GetEndTime()), convertTime(page.GetArchivedThrough())), StallTimeout: descendantStallTimeout,
+	}, request.GetPrincipal())
+	for _, event := range found.Issuances {
+		request.DescendantPrincipals = append(request.DescendantPrincipals, registry.TokenPrincipalPrefix+event.GetTokenId())
+	}
+	// The pages report the other gaps.
+	r.HasGap = slices.ContainsFunc(found.Gaps, func(item eventfeed.Item) bool { return item.Cause != nil })
+	r.DescendantPrincipals, r.ArchivedThrough = request.GetDescendantPrincipals(), convertTimestamp(page.GetArchivedThrough())
+	return err
 }
 
 func (r *revocationListOutput) countPage(copyName string, page *vaultv1.RevocationPage) {
@@ -163,7 +198,7 @@ func (r *revocationListOutput) printText(text io.Writer) {
 	for _, reason := range slices.Sorted(maps.Keys(r.SkippedCounts)) {
 		fields = append(fields, field{"skipped: " + reason, formatNonzero(uint64(r.SkippedCounts[reason]))})
 	}
-	printFields(text, append(fields, field{"archived through", r.ArchivedThrough.String()})...)
+	printFields(text, append(fields, field{"admin tokens that count as the principal", formatNonzero(uint64(len(r.DescendantPrincipals)))}, field{"archived through", r.ArchivedThrough.String()})...)
 	if r.HasGap {
 		_, _ = fmt.Fprintln(text, "the history does not cover the whole interval, so records may be missing; see 'tessaly vault status'")
 	}

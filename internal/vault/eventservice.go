@@ -68,11 +68,7 @@ func (e *eventService) ListEvents(ctx context.Context, request *vaultv1.ListEven
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return callShardOwner(ctx, e.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.EventPage, error) {
-		for range maxEventPolls {
-			if shard.GetHead().GetCommitTime() >= max(request.GetStartTime(), 1) || !wakeup.Sleep(ctx, eventPollInterval) {
-				break
-			}
-		}
+		waitForCommitTime(ctx, shard, max(request.GetStartTime(), 1))
 		headTime := shard.GetHead().GetCommitTime()
 		isLagging := e.server.clock.Now().Sub(time.Unix(0, headTime)) > e.server.config.FlushInterval.Duration+maxHealthyEventLag
 		page, err := events.ListPage(ctx, shard, request)
@@ -86,6 +82,15 @@ func (e *eventService) ListEvents(ctx context.Context, request *vaultv1.ListEven
 	})
 }
 
+// waitForCommitTime returns once the shard has archived commitTime, or after maxEventPolls.
+func waitForCommitTime(ctx context.Context, shard *history.Shard, commitTime int64) {
+	for range maxEventPolls {
+		if shard.GetHead().GetCommitTime() >= commitTime || !wakeup.Sleep(ctx, eventPollInterval) {
+			return
+		}
+	}
+}
+
 func validateEventRequest(request *vaultv1.ListEventsRequest, shardCount uint32) (err error) {
 	if request.GetShard() >= shardCount {
 		return fmt.Errorf("shard=%d, expected less than %d", request.GetShard(), shardCount)
@@ -96,6 +101,9 @@ func validateEventRequest(request *vaultv1.ListEventsRequest, shardCount uint32)
 		err = registry.ValidatePrefixFilter(prefix)
 	}
 	if principal := request.GetFilter().GetPrincipal(); principal != "" {
+		err = cmp.Or(err, validatePrincipalFilter(principal))
+	}
+	for _, principal := range request.GetFilter().GetPrincipals() {
 		err = cmp.Or(err, validatePrincipalFilter(principal))
 	}
 	for _, operation := range request.GetFilter().GetOperations() {

@@ -43,7 +43,7 @@ func newRestoreService(s *Server) (*restoreService, error) {
 		}
 	}
 	manager, err := restore.NewManager(restore.Options{
-		Archive: s.archive, FindLeader: s.findLeader, Directory: filepath.Join(s.config.DataDirectory, approvalDirectory),
+		Archive: s.archive, FindLeader: s.findLeader, FindIssuance: s.findIssuance, Directory: filepath.Join(s.config.DataDirectory, approvalDirectory),
 		CopyIndex: slices.Index(zones, s.config.GetSelf().Zone), CopyCount: len(zones), CopyNames: zones, Clock: s.clock, Logger: s.logger,
 	})
 	return &restoreService{server: s, manager: manager}, err

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
@@ -30,7 +31,9 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 	}
 	return callShardOwner(ctx, a.server, request.GetShard(), func(shard *history.Shard) (*vaultv1.RevocationPage, error) {
 		page, err := revocations.ListPage(ctx, shard, request)
-		if err != nil {
+		if errors.Is(err, revocations.ErrInvalidPageToken) {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		} else if err != nil {
 			return nil, fmt.Errorf("list revocations: shard=%d: %w", request.GetShard(), err)
 		}
 		page.ShardCount = shardCount

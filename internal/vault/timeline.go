@@ -116,7 +116,10 @@ func (b *timelineBuilder) addShard(ctx context.Context, shard *history.Shard) er
 	b.addTimeline(coverage)
 	query := history.ActivityQuery{
 		StartSecond: b.request.GetStartSecond(), EndSecond: b.request.GetEndSecond(), BucketSeconds: b.timeline.GetBucketSeconds(),
-		Principal: b.request.GetPrincipal(), Prefix: b.request.GetPrefix(),
+		Prefix: b.request.GetPrefix(),
+	}
+	if principal := b.request.GetPrincipal(); principal != "" {
+		query.Principals = []string{principal}
 	}
 	return b.addCounts(func() error { return b.addActivity(ctx, shard, query) })
 }

@@ -83,6 +83,9 @@ func CutTokenPrincipal(principal string) (tokenID string, isToken bool) {
 	return strings.CutPrefix(principal, TokenPrincipalPrefix)
 }
 
+// CanIssueAdminTokens reports whether principal is an operator. The tokens of any other write only to their own accounts.
+func CanIssueAdminTokens(principal string) bool { return strings.HasPrefix(principal, "operator:") }
+
 // ValidatePrincipalName rejects a name that no principal can have, because it would silently match none.
 func ValidatePrincipalName(principal string) error {
 	if err := validateText("principal", principal, MaxPrincipalLength, labelAlphabet); err != nil {

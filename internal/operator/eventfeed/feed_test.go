@@ -170,20 +170,33 @@ func TestMalformedCursorsAreRefused(t *testing.T) {
 	}
 }
 
-func TestTracerFindsAUseThatPrecedesItsCredentialsIssuance(t *testing.T) {
-	source := new(fakeCopy)
-	issue := func(shard int, commitTime int64, event *vaultv1.Event) {
-		event.CommitTime, event.Change = commitTime, vaultv1.Change_CHANGE_CREATED
-		source.events[shard] = append(source.events[shard], event)
+// listPartialEvents returns the first event of a page, as a copy does whose entries exceed its size.
+func (c *fakeCopy) listPartialEvents(ctx context.Context, request *vaultv1.ListEventsRequest) (*vaultv1.EventPage, error) {
+	page, err := c.listEvents(ctx, request)
+	page.Events = slices.DeleteFunc(page.GetEvents(), func(event *vaultv1.Event) bool {
+		return event.GetCommitTime() == request.GetStartTime() && event.GetIndex() < request.GetStartIndex()
+	})
+	if events := page.GetEvents(); len(events) > 1 {
+		page.Events, page.ThroughTime, page.NextIndex = events[:1], events[1].GetCommitTime()-1, events[1].GetIndex()
 	}
-	issue(0, 10, &vaultv1.Event{Principal: "operator:thief", TokenId: "admin", Scopes: []string{"tessaly:write"}})
-	issue(1, 9, &vaultv1.Event{Principal: "token:admin", TokenId: "minted"})
-	issue(1, 11, &vaultv1.Event{Principal: "client:rotator", TokenId: "rotated", ReplacedTokenId: "minted"})
-	issue(1, 12, &vaultv1.Event{Principal: "client:rotator", TokenId: "innocent", ReplacedTokenId: "other"})
-	tracer := IssuanceTracer{Principal: "operator:thief"}
-	found, err := tracer.Trace(t.Context(), []Source{source.listEvents}, Query{ShardCount: testShardCount, EndTime: lastTestTime})
-	require.NoError(t, err)
-	require.Equal(t, []*vaultv1.Event{source.events[0][0], source.events[1][0], source.events[1][1]}, found.Issuances)
+	return page, err
+}
+
+func TestFeedContinuesWithinAnEntry(t *testing.T) {
+	c := newFakeCopy()
+	var callCount atomic.Int64
+	// A copy of an earlier release ignores the start index.
+	alternating := func(ctx context.Context, request *vaultv1.ListEventsRequest) (*vaultv1.EventPage, error) {
+		if callCount.Add(1)%3 == 0 {
+			return c.listEvents(ctx, request)
+		}
+		return c.listPartialEvents(ctx, request)
+	}
+	for _, source := range []Source{c.listPartialEvents, alternating} {
+		items, err := readAll(t, Cursor{}, lastTestTime, source)
+		require.NoError(t, err)
+		require.Equal(t, listExpectedPositions(), listPositions(items))
+	}
 }
 
 // newLaggingSource returns a copy that archives one nanosecond in every 100 ms.

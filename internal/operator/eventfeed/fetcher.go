@@ -23,6 +23,8 @@ const (
 // permanentCodes are the errors that no retry ends.
 var permanentCodes = []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented}
 
+func isPermanent(err error) bool { return slices.Contains(permanentCodes, status.Code(err)) }
+
 // shardFetcher reads one shard's pages. It stays with a copy until another one has entries that this one lacks.
 type shardFetcher struct {
 	sources     []Source
@@ -32,7 +34,9 @@ type shardFetcher struct {
 	query           Query
 	shard           uint32
 	nextTime        int64
-	pages           chan<- shardPage
+	// nextIndex is that of the first event at nextTime that has not been sent.
+	nextIndex uint32
+	pages     chan<- shardPage
 }
 
 func (f *shardFetcher) run(ctx context.Context) {
@@ -40,7 +44,7 @@ func (f *shardFetcher) run(ctx context.Context) {
 	for f.nextTime <= f.query.EndTime && ctx.Err() == nil {
 		page, err := f.fetchBestPage(ctx)
 		switch {
-		case slices.Contains(permanentCodes, status.Code(err)):
+		case isPermanent(err):
 			f.send(ctx, shardPage{err: err})
 			return
 		case f.rankPage(page) >= rankPermanentGap:
@@ -72,7 +76,7 @@ func (f *shardFetcher) rankPage(page *vaultv1.EventPage) int {
 		return rankPermanentGap
 	case page.GetGap() != nil:
 		return rankOpenGap
-	case page.GetThroughTime() < max(f.nextTime, 1):
+	case page.GetThroughTime() < max(f.nextTime, 1) && page.GetNextIndex() == 0:
 		return rankNotArchived
 	default:
 		return rankEntries
@@ -88,7 +92,7 @@ type answer struct {
 
 // fetchBestPage returns an error only if no copy has answered.
 func (f *shardFetcher) fetchBestPage(ctx context.Context) (best *vaultv1.EventPage, err error) {
-	request := &vaultv1.ListEventsRequest{Shard: f.shard, Filter: f.query.Filter, StartTime: f.nextTime, EndTime: f.query.EndTime}
+	request := &vaultv1.ListEventsRequest{Shard: f.shard, Filter: f.query.Filter, StartTime: f.nextTime, StartIndex: new(f.nextIndex), EndTime: f.query.EndTime}
 	askCopies := f.askCopiesInOrder
 	if f.isSourceLagging {
 		askCopies = f.askCopiesConcurrently
@@ -157,7 +161,7 @@ func (f *shardFetcher) askCopiesConcurrently(ctx context.Context, request *vault
 
 // selectError prefers an error that a retry may end.
 func selectError(first, second error) error {
-	if first == nil || slices.Contains(permanentCodes, status.Code(first)) {
+	if first == nil || isPermanent(first) {
 		return second
 	}
 	return first
@@ -186,7 +190,13 @@ func (f *shardFetcher) sendPage(ctx context.Context, page *vaultv1.EventPage, ca
 		converted.items = append(converted.items, Item{Gap: page.GetGap(), Cause: cause, commitTime: f.nextTime})
 	}
 	for _, event := range page.GetEvents() {
-		converted.items = append(converted.items, Item{Event: event, commitTime: event.GetCommitTime()})
+		// A copy of an earlier release starts with the whole entry.
+		if event.GetCommitTime() > f.nextTime || event.GetIndex() >= f.nextIndex {
+			converted.items = append(converted.items, Item{Event: event, commitTime: event.GetCommitTime()})
+		}
+	}
+	if page.GetThroughTime() >= f.nextTime || page.GetNextIndex() > 0 {
+		f.nextIndex = page.GetNextIndex()
 	}
 	f.nextTime, f.isSourceLagging = page.GetThroughTime()+1, page.GetEndsAtLaggingHead()
 	f.send(ctx, converted)

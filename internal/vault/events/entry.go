@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
@@ -79,10 +80,16 @@ type entryReader struct {
 	// rows has the values that the entry's earlier operations wrote, and nil for the rows that they deleted.
 	rows       map[string][]byte
 	eventCount uint32
+	// startIndex is that of the first event to derive.
+	startIndex uint32
 }
 
-// appendEvents appends the entry's events that the filter selects.
-func (e *entryReader) appendEvents(ctx context.Context, events []*vaultv1.Event) ([]*vaultv1.Event, error) {
+// scanEvents yields the entry's events that the filter selects.
+func (e *entryReader) scanEvents(ctx context.Context) iter.Seq2[*vaultv1.Event, error] {
+	return history.NewScan(func(emit func(*vaultv1.Event) error) error { return e.emitEvents(ctx, emit) })
+}
+
+func (e *entryReader) emitEvents(ctx context.Context, emit func(*vaultv1.Event) error) error {
 	mutations := e.entry.GetMutations()
 	for _, operation := range e.entry.GetOperations() {
 		count := min(int(operation.GetMutationCount()), len(mutations))
@@ -92,16 +99,16 @@ func (e *entryReader) appendEvents(ctx context.Context, events []*vaultv1.Event)
 		}
 		records, err := groupRecords(operation, own)
 		if err == nil {
-			events, err = e.appendOperation(ctx, events, operation.GetType(), records)
+			err = e.emitOperation(ctx, operation.GetType(), records, emit)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("sequence=%d: %w", e.entry.GetSequence(), err)
+			return fmt.Errorf("sequence=%d: %w", e.entry.GetSequence(), err)
 		}
 	}
-	return events, nil
+	return nil
 }
 
-func (e *entryReader) appendOperation(ctx context.Context, events []*vaultv1.Event, operation logentry.OperationType, records []*record) ([]*vaultv1.Event, error) {
+func (e *entryReader) emitOperation(ctx context.Context, operation logentry.OperationType, records []*record, emit func(*vaultv1.Event) error) error {
 	var replacedID string
 	isReplacement := func(r *record) bool { return !r.hasRevocation }
 	if index := slices.IndexFunc(records, isReplacement); operation == logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN && len(records) == 2 && index >= 0 {
@@ -117,17 +124,18 @@ func (e *entryReader) appendOperation(ctx context.Context, events []*vaultv1.Eve
 		} else if operation == logentry.OperationType_OPERATION_TYPE_REVOKE_PREFIX {
 			event.Account, event.Prefix = "", r.name
 		}
-		if matchesEvent(e.filter, event) {
+		if event.GetIndex() >= e.startIndex && matchesEvent(e.filter, event) {
 			if err := e.describeChange(ctx, event, operation, r); err != nil {
-				return nil, err
+				return err
+			} else if err := emit(event); err != nil {
+				return err
 			}
-			events = append(events, event)
 		}
 		if r.row != nil {
 			e.rows[string(r.row.GetKey())] = r.row.GetValue()
 		}
 	}
-	return events, nil
+	return nil
 }
 
 func (e *entryReader) describeChange(ctx context.Context, event *vaultv1.Event, operation logentry.OperationType, r *record) error {

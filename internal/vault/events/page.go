@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// A page ends after the entry with which it reaches maxPageEvents or maxPageDuration.
+	// A page ends once it reaches any of these three limits.
+	maxPageBytes    = 1 << 20
 	maxPageEvents   = 2000
 	maxPageDuration = time.Second
 	// searchWindow is the span of which a page reads the activity counts at once, to skip the seconds without a selected event.
@@ -40,7 +41,7 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListEv
 		page.Gap, page.ThroughTime = describeGap(shard, extent.GetAfter()), extent.GetAfter().GetCommitTime()
 		return page, nil
 	}
-	r := &pageReader{shard: shard, filter: request.GetFilter(), extent: extent, page: page, deadline: time.Now().Add(maxPageDuration)}
+	r := &pageReader{shard: shard, request: request, filter: normalizeFilter(request.GetFilter()), extent: extent, page: page, deadline: time.Now().Add(maxPageDuration)}
 	return page, r.readThrough(ctx, min(request.GetEndTime(), extent.GetLast().GetCommitTime()))
 }
 
@@ -72,19 +73,21 @@ func describeGap(shard *history.Shard, last *logentry.Position) *vaultv1.Gap {
 // pageReader extends a page within one extent.
 type pageReader struct {
 	shard    *history.Shard
+	request  *vaultv1.ListEventsRequest
 	filter   *vaultv1.EventFilter
 	extent   *vaultpb.Extent
 	page     *vaultv1.EventPage
 	deadline time.Time
 	// entries are the decoded ones of the last frame that follow page.ThroughTime.
-	entries []*logentry.Entry
-	isFull  bool
+	entries   []*logentry.Entry
+	byteCount int
+	isFull    bool
 }
 
 // readThrough extends the page to the commit time end, unless it is full earlier.
 func (r *pageReader) readThrough(ctx context.Context, end int64) error {
 	for !r.isFull && r.page.GetThroughTime() < end {
-		if r.filter.GetPrincipal() == "" && r.filter.GetPrefix() == "" && len(r.filter.GetOperations()) == 0 {
+		if len(r.filter.GetPrincipals()) == 0 && r.filter.GetPrefix() == "" && len(r.filter.GetOperations()) == 0 {
 			return r.readEntries(ctx, end)
 		}
 		// The history may start long after the requested time.
@@ -133,7 +136,7 @@ func (r *pageReader) listActiveSeconds(ctx context.Context, start, end int64) (s
 	}
 	if r.filter.GetPrefix() == "" {
 		// The index files' summaries skip the other principals, but have no prefixes.
-		query := history.ActivityQuery{StartSecond: start / second, EndSecond: end / second, BucketSeconds: 1, Principal: r.filter.GetPrincipal()}
+		query := history.ActivityQuery{StartSecond: start / second, EndSecond: end / second, BucketSeconds: 1, Principals: r.filter.GetPrincipals()}
 		err = r.shard.SumActivity(ctx, query, addActivity)
 	} else {
 		for activity, scanErr := range r.shard.ScanActivity(ctx, start, end) {
@@ -147,7 +150,7 @@ func (r *pageReader) listActiveSeconds(ctx context.Context, start, end int64) (s
 }
 
 // readEntries adds the events of the entries through the commit time end.
-func (r *pageReader) readEntries(ctx context.Context, end int64) (err error) {
+func (r *pageReader) readEntries(ctx context.Context, end int64) error {
 	for !r.isFull && r.page.GetThroughTime() < end {
 		if len(r.entries) == 0 {
 			if err := r.readFrame(ctx); err != nil {
@@ -155,14 +158,35 @@ func (r *pageReader) readEntries(ctx context.Context, end int64) (err error) {
 			}
 		}
 		entry := r.entries[0]
-		if principal := r.filter.GetPrincipal(); entry.GetCommitTime() <= end && (principal == "" || principal == entry.GetPrincipal()) {
-			reader := entryReader{shard: r.shard, filter: r.filter, entry: entry, rows: map[string][]byte{}}
-			if r.page.Events, err = reader.appendEvents(ctx, r.page.GetEvents()); err != nil {
+		if entry.GetCommitTime() <= end && matchesPrincipal(r.filter, entry.GetPrincipal()) {
+			if err := r.addEntry(ctx, entry); err != nil || r.isFull {
 				return err
 			}
 		}
 		r.skipThrough(min(entry.GetCommitTime(), end))
-		r.isFull = len(r.page.GetEvents()) >= maxPageEvents || time.Now().After(r.deadline)
+		r.isFull = r.hasReachedSize() || time.Now().After(r.deadline)
+	}
+	return nil
+}
+
+func (r *pageReader) hasReachedSize() bool {
+	return len(r.page.GetEvents()) >= maxPageEvents || r.byteCount >= maxPageBytes
+}
+
+// addEntry sets isFull if the page ends within the entry.
+func (r *pageReader) addEntry(ctx context.Context, entry *logentry.Entry) error {
+	reader := entryReader{shard: r.shard, filter: r.filter, entry: entry, rows: map[string][]byte{}}
+	if entry.GetCommitTime() == r.request.GetStartTime() {
+		reader.startIndex = r.request.GetStartIndex()
+	}
+	for event, err := range reader.scanEvents(ctx) {
+		if err != nil {
+			return err
+		} else if r.isFull = r.request.StartIndex != nil && r.hasReachedSize(); r.isFull {
+			r.page.ThroughTime, r.page.NextIndex = entry.GetCommitTime()-1, event.GetIndex()
+			break
+		}
+		r.page.Events, r.byteCount = append(r.page.Events, event), r.byteCount+event.SizeVT()
 	}
 	return nil
 }
@@ -182,9 +206,23 @@ func (r *pageReader) readFrame(ctx context.Context) error {
 	return err
 }
 
+// normalizeFilter returns a copy whose Principals are sorted and distinct, and include Principal. The other functions ignore that field.
+func normalizeFilter(filter *vaultv1.EventFilter) *vaultv1.EventFilter {
+	principals := slices.Clone(filter.GetPrincipals())
+	if filter.GetPrincipal() != "" {
+		principals = append(principals, filter.GetPrincipal())
+	}
+	slices.Sort(principals)
+	return &vaultv1.EventFilter{Principals: slices.Compact(principals), Prefix: filter.GetPrefix(), Operations: filter.GetOperations()}
+}
+
+func matchesPrincipal(filter *vaultv1.EventFilter, principal string) bool {
+	_, isSelected := slices.BinarySearch(filter.GetPrincipals(), principal)
+	return isSelected || len(filter.GetPrincipals()) == 0
+}
+
 func matchesWriter(filter *vaultv1.EventFilter, principal, operation string) bool {
-	return (filter.GetPrincipal() == "" || filter.GetPrincipal() == principal) &&
-		(len(filter.GetOperations()) == 0 || slices.Contains(filter.GetOperations(), operation))
+	return matchesPrincipal(filter, principal) && (len(filter.GetOperations()) == 0 || slices.Contains(filter.GetOperations(), operation))
 }
 
 func matchesEvent(filter *vaultv1.EventFilter, event *vaultv1.Event) bool {

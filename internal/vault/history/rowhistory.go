@@ -53,18 +53,59 @@ func (r *Reader) ScanKindHistories(ctx context.Context, kind logentry.Kind, afte
 	return r.scanHistories(ctx, start, logentry.PrefixEnd(start), after)
 }
 
-// ScanKindWrites is ScanKindHistories for the commit times in [start, end]. It yields at least the rows that entries of those times
-// wrote, and of their histories at least those writes. It reads only the index files of that interval.
-func (r *Reader) ScanKindWrites(ctx context.Context, kind logentry.Kind, start, end int64, after []byte) iter.Seq2[RowHistory, error] {
+// WriteInterval scans the writes of an interval of commit times, and reads only its index files. Each scan yields at least the rows
+// that entries of those times wrote, and of their histories at least those writes.
+type WriteInterval struct {
+	reader    *Reader
+	sequences sequenceRange
+}
+
+// SelectWrites returns the interval of the archived entries with commit times in [start, end].
+func (r *Reader) SelectWrites(ctx context.Context, start, end int64) (WriteInterval, error) {
+	ranges, err := r.findEntryRanges(ctx, r.GetState(), start, end)
+	if len(ranges) == 0 {
+		return WriteInterval{r, noSequences}, err
+	}
+	return WriteInterval{r, sequenceRange{ranges[0].first, ranges[len(ranges)-1].last}}, nil
+}
+
+// ScanKind is Reader.ScanKindHistories for the interval.
+func (w WriteInterval) ScanKind(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[RowHistory, error] {
+	prefix := append(appendTablePrefix(nil, w.reader.number, tableOtherVersions), byte(kind))
+	return w.scanRows(ctx, keyRange{start: prefix, end: logentry.PrefixEnd(prefix)}, after)
+}
+
+// ScanRecords is Reader.ScanRecordHistories for the interval.
+func (w WriteInterval) ScanRecords(ctx context.Context, names NameRange, after []byte) iter.Seq2[RowHistory, error] {
+	start, end := w.reader.encodeNameBounds(tableAccountVersions, names)
+	return w.scanRows(ctx, keyRange{start: start, end: end}, after)
+}
+
+func (w WriteInterval) scanRows(ctx context.Context, keys keyRange, after []byte) iter.Seq2[RowHistory, error] {
 	return NewScan(func(emit func(RowHistory) error) error {
-		ranges, err := r.findEntryRanges(ctx, r.GetState(), start, end)
-		if err != nil || len(ranges) == 0 {
-			return err
+		if w.sequences == noSequences {
+			return nil
 		}
-		prefix := append(appendTablePrefix(nil, r.number, tableOtherVersions), byte(kind))
-		keys := keyRange{start: prefix, end: logentry.PrefixEnd(prefix)}
-		return r.emitHistories(ctx, keys, sequenceRange{ranges[0].first, ranges[len(ranges)-1].last}, after, emit)
+		return w.reader.emitHistories(ctx, keys, w.sequences, after, emit)
 	})
+}
+
+// GetPosition returns the RowHistory.Position of the row with a non-empty key.
+func (r *Reader) GetPosition(key []byte) []byte { return appendRowPrefix(nil, r.number, key) }
+
+// ListKeyLengths returns, in ascending order, the lengths of the keys that ScanKindHistories yields. It reads one row of each.
+func (r *Reader) ListKeyLengths(ctx context.Context, kind logentry.Kind) (lengths []int, err error) {
+	for after, hasMore := []byte(nil), true; hasMore; {
+		hasMore = false
+		for row, err := range r.ScanKindHistories(ctx, kind, after) {
+			if err != nil {
+				return nil, err
+			}
+			lengths, after, hasMore = append(lengths, len(row.Key)), row.Position[:len(row.Position)-len(row.Key)], true
+			break
+		}
+	}
+	return lengths, nil
 }
 
 // ScanRecordHistories yields the account and token rows of names in the order of ScanState, after a position that may be empty.

@@ -72,12 +72,15 @@ func appendPrincipal(key []byte, principal string) []byte {
 // ActivityQuery selects the seconds from StartSecond through EndSecond, in buckets of BucketSeconds from StartSecond on.
 type ActivityQuery struct {
 	StartSecond, EndSecond, BucketSeconds int64
-	// Principal and Prefix select everything if they are empty. Prefix must pass ValidateActivityPrefix.
-	Principal, Prefix string
+	// Principals and Prefix select everything if they are empty. Principals is sorted, without duplicates, and Prefix must pass
+	// ValidateActivityPrefix.
+	Principals []string
+	Prefix     string
 }
 
 func (q ActivityQuery) matches(principal, prefix string) bool {
-	return cmp.Or(q.Principal, principal) == principal && strings.HasPrefix(prefix, q.Prefix)
+	_, isSelected := slices.BinarySearch(q.Principals, principal)
+	return (isSelected || len(q.Principals) == 0) && strings.HasPrefix(prefix, q.Prefix)
 }
 
 // SumActivity is ScanActivity in any order, without prefixes and mutation counts. One activity may stand for several seconds of one
@@ -157,9 +160,17 @@ func (r *Reader) readSummary(ctx context.Context, file *intervalFile, query Acti
 	if query.Prefix != "" {
 		start = appendTablePrefix(nil, r.number, tablePrefixSummaries)
 	}
-	if query.Principal != "" {
-		start = append(appendPrincipal(start, query.Principal), query.Prefix...)
+	if len(query.Principals) == 0 {
+		return r.appendSummary(ctx, nil, file, start, query)
 	}
+	for index := 0; err == nil && index < len(query.Principals); index++ {
+		sums, err = r.appendSummary(ctx, sums, file, append(appendPrincipal(slices.Clip(start), query.Principals[index]), query.Prefix...), query)
+	}
+	return sums, err
+}
+
+// appendSummary appends the sums of the series whose keys begin with start.
+func (r *Reader) appendSummary(ctx context.Context, sums []*vaultpb.Activity, file *intervalFile, start []byte, query ActivityQuery) (_ []*vaultpb.Activity, err error) {
 	iterator, series := file.NewIterator(ctx, logentry.PrefixEnd(start), nil), new(vaultpb.ActivitySeries)
 	for isValid := iterator.SeekGE(start); isValid && err == nil; isValid = iterator.Next() {
 		r.archive.index.bytesRead.Add(int64(len(iterator.Value())))

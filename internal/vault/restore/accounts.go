@@ -37,8 +37,10 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 	return history.NewScan(func(emit func(*accountChanges) error) error {
 		var account *accountChanges
 		emitAccount := func() error {
-			if account == nil || len(c.principals) > 0 && !slices.ContainsFunc(c.principals, account.hasWriter) {
+			if account == nil {
 				return nil
+			} else if isSelected, err := c.isSelected(ctx, account); !isSelected {
+				return err
 			}
 			if err := c.loadTarget(ctx, account); err != nil {
 				return err
@@ -57,6 +59,25 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 		}
 		return emitAccount()
 	})
+}
+
+// isSelected reports whether the restore covers an account with changes. Every copy must give a job the same answer.
+func (c *comparison) isSelected(ctx context.Context, account *accountChanges) (bool, error) {
+	if len(c.principals) == 0 || slices.ContainsFunc(c.principals, account.hasWriter) {
+		return true, nil
+	} else if !slices.ContainsFunc(c.principals, registry.CanIssueAdminTokens) {
+		return false, nil
+	}
+	var unknownErr error
+	for _, writer := range account.writers {
+		found, err := c.selection.findOrigin(ctx, writer.Principal)
+		if err != nil || found.principal != "" {
+			return err == nil, err
+		} else if found.isUnknown && !c.skipsUnknownOrigins {
+			unknownErr = fmt.Errorf("the vault lacks the issuance of principal=%s, or of a token from which it descends", writer.Principal)
+		}
+	}
+	return false, unknownErr
 }
 
 func (a *accountChanges) addChange(change *rowChange, maxRows int) {

@@ -52,8 +52,10 @@ func (r *regainedAccess) addStep(s step) {
 }
 
 // hasOtherWriter ignores the sweep, which has no principal.
-func hasOtherWriter(writers []history.Writer, principal string) bool {
-	return slices.ContainsFunc(writers, func(writer history.Writer) bool { return writer.Principal != "" && writer.Principal != principal })
+func hasOtherWriter(writers []history.Writer, principals ...string) bool {
+	return slices.ContainsFunc(writers, func(writer history.Writer) bool {
+		return writer.Principal != "" && !slices.Contains(principals, writer.Principal)
+	})
 }
 
 // planBlockedWrites adds the writes by which a blocked principal gave access, if another one has removed that access and the account's
@@ -124,7 +126,9 @@ func (p *planner) planBlockedAccountWrites(ctx context.Context, account *account
 			if version.Sequence > p.targetSequence && had && !has {
 				removal.removers = append(removal.removers, history.Writer{Principal: version.Principal})
 			} else if version.Sequence <= p.targetSequence && !had && has {
-				p.addBlockedWrite(version, removal.removers)
+				if err := p.addBlockedWrite(ctx, version, removal.removers); err != nil {
+					return nil, err
+				}
 				// A restore repeats an earlier grant, which can be any of them.
 				if isRestored = isRestored || registry.IsRestorePrincipal(version.Principal); !isRestored {
 					break
@@ -170,26 +174,36 @@ func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChang
 		}
 		version = &issuance
 	}
-	p.addBlockedWrite(version, removers)
+	if err := p.addBlockedWrite(ctx, version, removers); err != nil {
+		return err
+	}
 	for _, id := range row.ListAncestors() {
 		issuance, err := p.findAncestorIssuance(ctx, account.name, key.UID, id)
+		if err == nil {
+			err = p.addBlockedWrite(ctx, issuance, removers)
+		}
 		if err != nil {
 			return err
 		}
-		p.addBlockedWrite(issuance, removers)
 	}
 	return nil
 }
 
-// addBlockedWrite adds a write whose access returns, if its principal is blocked and is not the only one of removers.
-func (p *planner) addBlockedWrite(version *history.Version, removers []history.Writer) {
-	blocked := p.request.GetSpecification().GetBlockedPrincipals()
-	switch {
-	case version.Principal == "":
-		// The write precedes the history, or is in a gap.
-		isSuspect := func(principal string) bool { return hasOtherWriter(removers, principal) }
-		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || slices.ContainsFunc(blocked, isSuspect) && len(p.shard.ListGaps()) > 0
-	case slices.Contains(blocked, version.Principal) && hasOtherWriter(removers, version.Principal):
-		p.addReinstatedWrite(version)
+// addBlockedWrite adds a write whose access returns, if its principal is blocked or descends from one that is, and removers has
+// another principal than these.
+func (p *planner) addBlockedWrite(ctx context.Context, version *history.Version, removers []history.Writer) error {
+	if !hasOtherWriter(removers, version.Principal) {
+		return nil
 	}
+	found, err := p.blocked.findOrigin(ctx, version.Principal)
+	switch {
+	// A write without a principal precedes the history, or is in a gap.
+	case found.isUnknown || version.Principal == "" && len(p.shard.ListGaps()) > 0:
+		isSuspect := func(principal string) bool { return hasOtherWriter(removers, principal) }
+		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || slices.ContainsFunc(p.blocked.named, isSuspect)
+	case found.principal != "" && hasOtherWriter(removers, version.Principal, found.principal):
+		p.addReinstatedWrite(version)
+		p.plan.RequiresAcceptance = true
+	}
+	return err
 }

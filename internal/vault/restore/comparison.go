@@ -46,9 +46,13 @@ type changeScanner func(ctx context.Context, names registry.NameRange) iter.Seq2
 type comparison struct {
 	shard *history.Shard
 	names registry.NameRange
-	// principals, unless empty, selects the accounts that one of them has written.
-	principals     []string
-	targetSequence uint64
+	// principals, unless empty, selects the accounts that one of them, or a token that descends from one, has written.
+	principals []string
+	// selection traces writers to principals. The caller must set it before it scans accounts, if there are any principals.
+	selection *lineage
+	// skipsUnknownOrigins lets a plan omit an account if the history cannot tell whether it is selected. A job fails instead.
+	skipsUnknownOrigins bool
+	targetSequence      uint64
 	// blockedUIDs has, by name, the account of each blocked token that the shard has issued.
 	blockedUIDs map[string][]uint64
 	// liveSequence is the position of the later state: a job's fence, or the present for a plan.

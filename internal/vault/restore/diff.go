@@ -22,11 +22,11 @@ func (p *planner) describeStep(ctx context.Context, account *accountChanges, s s
 	if removal := s.message.GetRemoveToken(); removal != nil {
 		if diff.IssuedBy, err = p.findIssuer(ctx, account.name, s.change); err != nil {
 			return err
-		} else if diff.DescendsFrom, err = p.findNamedAncestorIssuer(ctx, account.name, s.change, diff.GetIssuedBy()); err != nil {
+		} else if diff.DescendsFrom, err = p.findNamedAncestorIssuer(ctx, s.change, diff.GetIssuedBy()); err != nil {
 			return err
 		}
 		diff.Action, diff.TokenId = "remove", token.ID(removal.GetTokenId()).String()
-		addWriteCount(p.plan.GetRemovedTokens(), cmp.Or(diff.GetDescendsFrom(), diff.GetIssuedBy()), 1)
+		addWriteCount(p.plan.GetRemovedTokens(), p.suspects.named, cmp.Or(diff.GetDescendsFrom(), diff.GetIssuedBy()), 1)
 	}
 	if p.visitDiff == nil {
 		return nil
@@ -47,6 +47,13 @@ func (p *planner) describeStep(ctx context.Context, account *accountChanges, s s
 			}
 		}
 		slices.Sort(diff.GetWriters())
+	}
+	for _, writer := range diff.GetWriters() {
+		if found, err := p.suspects.findOrigin(ctx, writer); err != nil {
+			return err
+		} else if found.principal != "" && found.principal != writer {
+			diff.DescendantWriters = append(diff.DescendantWriters, writer)
+		}
 	}
 	// The receiver may be slow.
 	defer watchdog.Suspend(ctx)()
@@ -110,27 +117,19 @@ func (p *planner) findAncestorIssuance(ctx context.Context, name string, uid uin
 	return p.ancestorIssuances[id], nil
 }
 
-// findNamedAncestorIssuer returns RecordDiff.DescendsFrom. An ancestor from before the target time does not count, because
-// a stolen provisioner has then issued it for a legitimate workload.
-func (p *planner) findNamedAncestorIssuer(ctx context.Context, name string, change *rowChange, issuer string) (string, error) {
-	blocked := p.request.GetSpecification().GetBlockedPrincipals()
-	isNamed := func(principal string) bool {
-		return slices.Contains(p.principals, principal) || slices.Contains(blocked, principal)
-	}
-	if len(p.principals)+len(blocked) == 0 || isNamed(issuer) || p.usesLiveRows {
+// findNamedAncestorIssuer returns RecordDiff.DescendsFrom.
+func (p *planner) findNamedAncestorIssuer(ctx context.Context, change *rowChange, issuer string) (string, error) {
+	if len(p.suspects.named) == 0 || slices.Contains(p.suspects.named, issuer) {
 		return "", nil
 	}
 	var row logentry.TokenRow
 	if err := row.UnmarshalVT(change.liveValue); err != nil {
 		return "", fmt.Errorf("decode archived row of token_id=%s: %w", change.key.TokenID, err)
 	}
-	for _, id := range row.ListAncestors() {
-		issuance, err := p.findAncestorIssuance(ctx, name, change.key.UID, id)
-		if err != nil {
-			return "", err
-		} else if issuance.Sequence > p.targetSequence && isNamed(issuance.Principal) {
-			return issuance.Principal, nil
-		}
+	if p.usesLiveRows {
+		// The history may lack the ancestors.
+		row.AncestorIds = nil
 	}
-	return "", nil
+	found, err := p.suspects.findTokenOrigin(ctx, issuer, row.ListAncestors())
+	return found.principal, err
 }

@@ -23,8 +23,9 @@ const maxParallelShards = 64
 
 // Options configures a Manager.
 type Options struct {
-	Archive    *history.Archive
-	FindLeader FindLeaderFunc
+	Archive      *history.Archive
+	FindLeader   FindLeaderFunc
+	FindIssuance FindIssuanceFunc
 	// Directory holds the approvals.
 	Directory string
 	// CopyIndex is this copy's number among CopyCount copies. Every copy must have a different one.

@@ -83,7 +83,11 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 		return nil, fmt.Errorf("read recovery: shard=%d: %w", shard.GetNumber(), err)
 	}
 	plan.NeedsEveryCopy = recovery.GetStartSequence() > c.targetSequence
+	specification := request.GetSpecification()
+	c.selection, c.skipsUnknownOrigins = m.newLineage(specification, c.principals), true
 	p := &planner{
+		suspects:   m.newLineage(specification, listNamedPrincipals(specification)),
+		blocked:    &lineage{findIssuance: m.options.FindIssuance, named: specification.GetBlockedPrincipals()},
 		comparison: c, request: request, plan: plan, visitDiff: visitDiff,
 		ancestorIssuances: map[token.ID]*history.Version{}, reinstatedWrites: map[writeID]bool{},
 	}
@@ -110,6 +114,7 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 func newPlan() *vaultv1.RestorePlan {
 	return &vaultv1.RestorePlan{
 		Changes: new(tessalyv1.RestoreReport), UndoneWrites: map[string]uint64{}, ReinstatedWrites: map[string]uint64{}, RemovedTokens: map[string]uint64{},
+		DescendantPrincipals: map[string]string{},
 	}
 }
 
@@ -120,6 +125,9 @@ type planner struct {
 	plan      *vaultv1.RestorePlan
 	visitDiff DiffFunc
 	wildcards map[token.Digest]*logentry.RevocationRow
+	// suspects traces the writes that the plan undoes to the named principals, and blocked traces those that it brings back, which
+	// precede the target time, to the blocked ones.
+	suspects, blocked *lineage
 	// ancestorIssuances is the cache of findAncestorIssuance.
 	ancestorIssuances map[token.ID]*history.Version
 	// reinstatedWrites is the set of those that the plan counts for the current account.
@@ -133,6 +141,13 @@ func (p *planner) planChanges(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+	for principal := range p.plan.GetUndoneWrites() {
+		if found, err := p.suspects.findOrigin(ctx, principal); err != nil {
+			return err
+		} else if found.principal != "" && found.principal != principal {
+			p.plan.DescendantPrincipals[principal] = found.principal
 		}
 	}
 	return nil
@@ -191,7 +206,7 @@ func (p *planner) planAccount(ctx context.Context, account *accountChanges) erro
 	for _, writer := range account.writers {
 		// The sweep has no principal.
 		if writer.Principal != "" {
-			addWriteCount(p.plan.GetUndoneWrites(), writer.Principal, uint64(writer.WriteCount))
+			addWriteCount(p.plan.GetUndoneWrites(), p.suspects.named, writer.Principal, uint64(writer.WriteCount))
 		}
 	}
 	if grantsAccess && !account.target.GetDisabled() {
@@ -273,7 +288,7 @@ func (c *comparison) countRevocations(ctx context.Context) (count uint64, err er
 
 // MergePlans returns the sum of the plans of disjoint sets of shards.
 func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePlan) *vaultv1.RestorePlan {
-	total := newPlan()
+	total, named := newPlan(), listNamedPrincipals(request.GetSpecification())
 	total.JobId = request.GetJobId()
 	for _, part := range parts {
 		if part.GetJobId() != request.GetJobId() {
@@ -284,13 +299,18 @@ func MergePlans(request *vaultv1.PlanRestoreRequest, parts []*vaultv1.RestorePla
 		addRegrantedAccounts(total, request, part.GetRegrantedAccountCount(), part.GetRegrantedAccounts()...)
 		addAdminAccounts(total, part.GetRegrantedAdminAccountCount(), part.GetRegrantedAdminAccounts()...)
 		for principal, count := range part.GetUndoneWrites() {
-			addWriteCount(total.GetUndoneWrites(), principal, count)
+			addWriteCount(total.GetUndoneWrites(), named, principal, count)
 		}
 		for principal, count := range part.GetReinstatedWrites() {
-			addWriteCount(total.GetReinstatedWrites(), principal, count)
+			addWriteCount(total.GetReinstatedWrites(), named, principal, count)
 		}
 		for principal, count := range part.GetRemovedTokens() {
-			addWriteCount(total.GetRemovedTokens(), principal, count)
+			addWriteCount(total.GetRemovedTokens(), named, principal, count)
+		}
+		for principal, ancestor := range part.GetDescendantPrincipals() {
+			if total.GetUndoneWrites()[principal] > 0 {
+				total.DescendantPrincipals[principal] = ancestor
+			}
 		}
 		lowerFirstReinstatedTime(total, part.GetFirstReinstatedTime())
 		total.MayLackRevocations = total.GetMayLackRevocations() || part.GetMayLackRevocations()
@@ -320,8 +340,13 @@ func addAdminAccounts(plan *vaultv1.RestorePlan, count uint64, names ...string) 
 	plan.RegrantedAdminAccounts = slices.Concat(listed, names[:min(len(names), registry.MaxReportEntries-len(listed))])
 }
 
-func addWriteCount(counts map[string]uint64, principal string, count uint64) {
-	if _, isListed := counts[principal]; !isListed && len(counts) >= registry.MaxReportEntries {
+func listNamedPrincipals(specification *tessalyv1.RestoreSpecification) []string {
+	return slices.Concat(registry.ListChangedByPrincipals(specification), specification.GetBlockedPrincipals())
+}
+
+// addWriteCount never sums a named principal under otherPrincipals, whose writes count as legitimate.
+func addWriteCount(counts map[string]uint64, named []string, principal string, count uint64) {
+	if _, isListed := counts[principal]; !isListed && len(counts) >= registry.MaxReportEntries && !slices.Contains(named, principal) {
 		principal = otherPrincipals
 	}
 	counts[principal] += count

@@ -34,7 +34,12 @@ func (p *planner) planReinstatedWrites(ctx context.Context, s step) error {
 		return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
 	}
 	for _, version := range listUndoneWrites(versions, p.targetSequence) {
+		found, err := p.blocked.findOrigin(ctx, version.Principal)
+		if err != nil {
+			return err
+		}
 		p.addReinstatedWrite(version)
+		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || found != origin{}
 	}
 	return nil
 }
@@ -52,11 +57,8 @@ func (p *planner) addReinstatedWrite(version *history.Version) {
 		return
 	}
 	p.reinstatedWrites[id] = true
-	addWriteCount(p.plan.GetReinstatedWrites(), version.Principal, 1)
+	addWriteCount(p.plan.GetReinstatedWrites(), p.suspects.named, version.Principal, 1)
 	lowerFirstReinstatedTime(p.plan, timestamppb.New(time.Unix(0, version.CommitTime)))
-	if slices.Contains(p.request.GetSpecification().GetBlockedPrincipals(), version.Principal) {
-		p.plan.RequiresAcceptance = true
-	}
 }
 
 // lowerFirstReinstatedTime ignores a nil commitTime.

@@ -146,6 +146,7 @@ func (r *runner) applyJob(ctx context.Context, job *logentry.RestoreJobRow) erro
 	} else if err != nil {
 		return err
 	}
+	c.selection = r.manager.newLineage(r.approval.GetSpecification(), c.principals)
 	r.logger.Info("applying restore", "target_sequence", c.targetSequence, "fence_sequence", job.GetFenceSequence(),
 		"cursor_account", job.GetCursorAccount(), "uses_live_rows", c.usesLiveRows)
 	return (&transfer{comparison: c, find: find, jobID: job.GetJobId(), stopsAtReserve: !mayUseReserve}).runWithinSpace(ctx, job)

@@ -22,13 +22,6 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
-const (
-	// The first byte of a page token is its phase, and the rest a history.RowHistory.Position.
-	phaseNames     = 1
-	phaseIDs       = 2
-	phaseWildcards = 3
-)
-
 // The values of vaultv1.RevokedRecord.SkipReason.
 const (
 	skipDeleted           = "deleted"
@@ -52,29 +45,32 @@ func mayBeDuplicate(version *history.Version) bool {
 	return version.FromImage || IsRecoverySource(version.Principal) || version.Operation == logentry.OperationType_OPERATION_TYPE_RESTORE
 }
 
-// revocationLister builds one page. It lists first the records that the principal's revocations of names and prefixes
-// cover, in name order, then the other tokens that it revoked by ID, and then those that it revoked only by SHA-256.
+// revocationLister builds one page. It lists first the records that the principal's revocations of prefixes and names
+// cover, then the other tokens that it revoked by ID, and then those that it revoked only by SHA-256.
 type revocationLister struct {
 	shard *history.Shard
 	// rows omits the versions from before the interval that an image summarizes. All of those are trusted.
-	rows    *history.Reader
+	rows *history.Reader
+	// writes has those of the interval.
+	writes  history.WriteInterval
 	request *vaultv1.ListRevocationsRequest
+	// suspects is the set of the principal and its descendants.
+	suspects map[string]bool
 	// archivedSequence is the head from before any row was read.
 	archivedSequence uint64
-	// getPrefixRevocations returns the result of readRevocations for every revoked prefix.
-	getPrefixRevocations func() (map[string][]revocationVersion, error)
-	// ranges holds the names that the listed revocations of names and prefixes cover.
-	ranges []registry.NameRange
-	// names maps an account name to a function that returns its *nameHistory.
-	names sync.Map
-	pages *pageBuilder
+	// getPrefixKeyLengths returns the lengths of the keys of the revoked prefixes.
+	getPrefixKeyLengths func() ([]int, error)
+	// names maps an account name to a function that returns its *nameHistory, and prefixes maps a prefix to one that returns
+	// the result of readRevocations.
+	names, prefixes sync.Map
+	pages           *pageBuilder
 }
 
 // nameHistory is what the records of one account name share.
 type nameHistory struct {
-	// revocations and tokenRevocations are the results of readRevocations for the account and for all of its tokens.
-	revocations, tokenRevocations []revocationVersion
-	accounts                      []*trustedAccount
+	// These are the results of readRevocations for the account, for all of its tokens, and for the prefixes of its name.
+	revocations, tokenRevocations, prefixRevocations []revocationVersion
+	accounts                                         []*trustedAccount
 }
 
 type revocationVersion struct {
@@ -91,19 +87,24 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRe
 		page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
 	}
 	l.rows, l.pages = shard.SelectHistorySince(convertTime(request.GetStartTime())), &pageBuilder{page: page}
-	phase, after := byte(phaseNames), request.GetPageToken()
-	if len(after) > 0 {
-		phase, after = after[0], after[1:]
+	l.getPrefixKeyLengths = sync.OnceValues(func() ([]int, error) { return l.rows.ListKeyLengths(ctx, logentry.KindPrefixRevocation) })
+	l.suspects = map[string]bool{request.GetPrincipal(): true}
+	for _, principal := range request.GetDescendantPrincipals() {
+		l.suspects[principal] = true
 	}
-	err := l.loadNameRevocations(ctx)
-	if err == nil && phase == phaseNames {
-		err, after = l.listByName(ctx, after), nil
-	}
-	if err == nil && phase != phaseWildcards {
-		err, after = l.listByID(ctx, after), nil
-	}
+	start, err := decodePageToken(request.GetPageToken())
 	if err == nil {
-		err = l.listByWildcard(ctx, after)
+		l.writes, err = shard.SelectWrites(ctx, convertTime(request.GetStartTime()), convertTime(request.GetEndTime()))
+	}
+	if err == nil && start.phase == phaseNames {
+		err, start = l.listByName(ctx, start), pagePosition{phase: phaseIDs}
+	}
+	if err == nil && start.phase != phaseWildcards {
+		start.phase, err = l.listByID(ctx, start)
+		start.row = nil
+	}
+	if err == nil && start.phase != phaseIDs {
+		err = l.listByWildcard(ctx, start.row)
 	}
 	if err == nil {
 		err = l.pages.readPendingRows(ctx)
@@ -128,16 +129,11 @@ func (l *revocationLister) hasGap() bool {
 		})
 }
 
-// isSuspect reports whether the principal wrote the version in the interval.
+// isSuspect reports whether the principal, or a descendant, wrote the version in the interval.
 func (l *revocationLister) isSuspect(version *history.Version) bool {
 	commitTime := time.Unix(0, version.CommitTime)
-	return version.Principal == l.request.GetPrincipal() &&
+	return l.suspects[version.Principal] &&
 		!commitTime.Before(l.request.GetStartTime().AsTime()) && !commitTime.After(l.request.GetEndTime().AsTime())
-}
-
-// scanWrites yields at least the rows of a kind that were written in the interval.
-func (l *revocationLister) scanWrites(ctx context.Context, kind logentry.Kind, after []byte) iter.Seq2[history.RowHistory, error] {
-	return l.shard.ScanKindWrites(ctx, kind, convertTime(l.request.GetStartTime()), convertTime(l.request.GetEndTime()), after)
 }
 
 // convertTime returns the nearest possible commit time. Sub saturates, whereas UnixNano overflows.
@@ -155,43 +151,6 @@ func (l *revocationLister) findListedVersion(row history.RowHistory) (listed *hi
 	return listed, nil
 }
 
-func (l *revocationLister) loadNameRevocations(ctx context.Context) error {
-	for _, kind := range []logentry.Kind{logentry.KindPrefixRevocation, logentry.KindAccountRevocation, logentry.KindAccountTokensRevocation} {
-		for row, err := range l.scanWrites(ctx, kind, nil) {
-			var listed *history.Version
-			if err == nil {
-				listed, err = l.findListedVersion(row)
-			}
-			if err != nil {
-				return err
-			} else if listed == nil {
-				continue
-			}
-			names := registry.PrefixRange(string(row.Key[1:]))
-			if kind != logentry.KindPrefixRevocation {
-				names.End = names.Start + "\x00"
-			}
-			l.ranges = append(l.ranges, names)
-		}
-	}
-	slices.SortFunc(l.ranges, func(a, b registry.NameRange) int { return cmp.Compare(a.Start, b.Start) })
-	l.getPrefixRevocations = sync.OnceValues(func() (map[string][]revocationVersion, error) { return l.readPrefixRevocations(ctx) })
-	return nil
-}
-
-func (l *revocationLister) readPrefixRevocations(ctx context.Context) (map[string][]revocationVersion, error) {
-	byPrefix := map[string][]revocationVersion{}
-	for row, err := range l.rows.ScanKindHistories(ctx, logentry.KindPrefixRevocation, nil) {
-		if err == nil {
-			byPrefix[string(row.Key[1:])], err = l.readRevocations(row.Versions)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return byPrefix, nil
-}
-
 // getNameHistory reads each name once for a page.
 func (l *revocationLister) getNameHistory(ctx context.Context, name string) (*nameHistory, error) {
 	read, _ := l.names.LoadOrStore(name, sync.OnceValues(func() (result *nameHistory, err error) {
@@ -199,6 +158,9 @@ func (l *revocationLister) getNameHistory(ctx context.Context, name string) (*na
 		result.revocations, err = l.readRevocations(l.rows.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountRevocation, name)))
 		if err == nil {
 			result.tokenRevocations, err = l.readRevocations(l.rows.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccountTokensRevocation, name)))
+		}
+		if err == nil {
+			result.prefixRevocations, err = l.readPrefixRevocations(ctx, name)
 		}
 		if err == nil {
 			result.accounts, err = l.replayAccounts(ctx, name, result.revocations)
@@ -245,42 +207,10 @@ func (l *revocationLister) isDuplicate(candidate, original *history.Version) boo
 		candidateRow.GetSequence() == originalRow.GetSequence() && candidateRow.GetCommitTime() == originalRow.GetCommitTime()
 }
 
-// listByName continues each range after the last row of the one before, so that overlapping ranges list no record twice.
-func (l *revocationLister) listByName(ctx context.Context, after []byte) error {
-	for _, names := range l.ranges {
-		for row, err := range l.rows.ScanRecordHistories(ctx, history.NameRange{Start: []byte(names.Start), End: []byte(names.End)}, after) {
-			var read recordReader
-			if err == nil {
-				read, err = l.prepareCoveredRecord(row)
-			}
-			if after = row.Position; err == nil {
-				err = l.pages.addRow(ctx, phaseNames, after, read)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (l *revocationLister) prepareCoveredRecord(row history.RowHistory) (read recordReader, err error) {
-	if logentry.KindOf(row.Key) == logentry.KindAccount {
-		parsed, err := logentry.ParseKey(row.Key)
-		return func(ctx context.Context) (*vaultv1.RevokedRecord, error) {
-			return l.readAccount(ctx, string(parsed.Name))
-		}, err
-	}
-	for newest, err := range row.Versions {
-		if err != nil || !newest.Deleted {
-			return func(ctx context.Context) (*vaultv1.RevokedRecord, error) { return l.readToken(ctx, newest, phaseNames) }, err
-		}
-	}
-	return read, nil
-}
-
-func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
-	for row, err := range l.scanWrites(ctx, logentry.KindTokenRevocation, after) {
+// listByID returns the phase in which it has ended.
+func (l *revocationLister) listByID(ctx context.Context, start pagePosition) (phase byte, _ error) {
+	phase = start.phase
+	for row, err := range l.writes.ScanKind(ctx, logentry.KindTokenRevocation, start.row) {
 		var revocation *history.Version
 		if err == nil {
 			revocation, err = l.findListedVersion(row)
@@ -288,15 +218,19 @@ func (l *revocationLister) listByID(ctx context.Context, after []byte) error {
 		var read recordReader
 		if revocation != nil {
 			read = func(ctx context.Context) (*vaultv1.RevokedRecord, error) { return l.readRevokedID(ctx, revocation) }
+			// readRevokedID reports a malformed key.
+			if key, _ := logentry.ParseKey(row.Key); key.TokenID.IsWildcardID() {
+				phase = phaseIDsBeforeWildcards
+			}
 		}
 		if err == nil {
-			err = l.pages.addRow(ctx, phaseIDs, row.Position, read)
+			err = l.pages.addRow(ctx, pagePosition{phase: phase, row: row.Position}, read)
 		}
 		if err != nil {
-			return err
+			return phase, err
 		}
 	}
-	return nil
+	return phase, nil
 }
 
 func (l *revocationLister) readRevokedID(ctx context.Context, revocation *history.Version) (*vaultv1.RevokedRecord, error) {
@@ -349,18 +283,13 @@ func ListAccountKeys(name string) (keys [][]byte) {
 }
 
 // listCovering returns the revocations of a name, and of its prefixes, that cover a token.
-func (l *revocationLister) listCovering(name string, named *nameHistory, createdSequence uint64) (covering []*history.Version, err error) {
-	byPrefix, err := l.getPrefixRevocations()
-	revocations := slices.Concat(named.revocations, named.tokenRevocations)
-	for length := range len(name) + 1 {
-		revocations = append(revocations, byPrefix[name[:length]]...)
-	}
-	for _, revocation := range revocations {
+func (n *nameHistory) listCovering(createdSequence uint64) (covering []*history.Version) {
+	for _, revocation := range slices.Concat(n.revocations, n.tokenRevocations, n.prefixRevocations) {
 		if createdSequence <= revocation.coveredSequence {
 			covering = append(covering, revocation.Version)
 		}
 	}
-	return covering, err
+	return covering
 }
 
 // selectRevocation returns the first of the listed revocations, or nil, and the unlisted ones.
@@ -459,9 +388,9 @@ func (l *revocationLister) readToken(ctx context.Context, newest *history.Versio
 	if err != nil {
 		return nil, err
 	}
-	covering, err := l.listCovering(name, named, row.GetCreatedSequence())
-	if err != nil || slices.ContainsFunc(covering, l.isSuspect) != (phase == phaseNames) {
-		return nil, err
+	covering := named.listCovering(row.GetCreatedSequence())
+	if slices.ContainsFunc(covering, l.isSuspect) != (phase == phaseNames) {
+		return nil, nil
 	}
 	byID, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID))
 	if err != nil || phase == phaseWildcards && slices.ContainsFunc(byID, l.isSuspect) {

@@ -1,8 +1,11 @@
 package revocations
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -11,10 +14,13 @@ import (
 	"github.com/tessaly/registry/internal/vault/history"
 )
 
+// maxCollectedWildcards bounds the revocations of wildcard IDs that each page reads first. Beyond it, a page looks up each token's.
+const maxCollectedWildcards = 50_000
+
 // listByWildcard lists the tokens that were deleted when the principal revoked their SHA-256, so that no revocation names their IDs.
 func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) error {
-	digests, err := l.collectListedDigests(ctx)
-	if len(digests) == 0 {
+	digests, isComplete, err := l.collectListedDigests(ctx)
+	if err != nil || isComplete && len(digests) == 0 {
 		return err
 	}
 	for row, err := range l.rows.ScanKindHistories(ctx, logentry.KindTokenMarker, after) {
@@ -23,13 +29,13 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 			key, err = logentry.ParseKey(row.Key)
 		}
 		var read recordReader
-		if digests[key.TokenID.Digest()] {
+		if !isComplete || digests[key.TokenID.Digest()] {
 			read = func(ctx context.Context) (*vaultv1.RevokedRecord, error) {
 				return l.readTokenOfWildcard(ctx, key.TokenID)
 			}
 		}
 		if err == nil {
-			err = l.pages.addRow(ctx, phaseWildcards, row.Position, read)
+			err = l.pages.addRow(ctx, pagePosition{phase: phaseWildcards, row: row.Position}, read)
 		}
 		if err != nil {
 			return err
@@ -39,9 +45,13 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 }
 
 // collectListedDigests returns the digests of the wildcard IDs that the principal revoked in the interval.
-func (l *revocationLister) collectListedDigests(ctx context.Context) (map[token.Digest]bool, error) {
-	digests := map[token.Digest]bool{}
-	for row, err := range l.scanWrites(ctx, logentry.KindTokenRevocation, nil) {
+func (l *revocationLister) collectListedDigests(ctx context.Context) (digests map[token.Digest]bool, isComplete bool, err error) {
+	// An ID starts with its expiry, and a wildcard ID has the highest one.
+	lastExpiring := token.ID(bytes.Repeat([]byte{0xff}, token.IDSize))
+	binary.BigEndian.PutUint32(lastExpiring[:], uint32(token.NoExpiry))
+	after := l.shard.GetPosition(logentry.IDKey(logentry.KindTokenRevocation, lastExpiring))
+	digests, rowCount := map[token.Digest]bool{}, 0
+	for row, err := range l.writes.ScanKind(ctx, logentry.KindTokenRevocation, after) {
 		var key logentry.Key
 		var listed *history.Version
 		if err == nil {
@@ -50,16 +60,20 @@ func (l *revocationLister) collectListedDigests(ctx context.Context) (map[token.
 		if err == nil {
 			listed, err = l.findListedVersion(row)
 		}
-		if err != nil {
-			return nil, err
+		if rowCount++; err != nil || rowCount > maxCollectedWildcards {
+			return nil, false, err
 		} else if listed != nil && key.TokenID.IsWildcardID() {
 			digests[key.TokenID.Digest()] = true
 		}
 	}
-	return digests, nil
+	return digests, true, nil
 }
 
 func (l *revocationLister) readTokenOfWildcard(ctx context.Context, id token.ID) (*vaultv1.RevokedRecord, error) {
+	wildcards, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, id.Digest().BuildWildcardID()))
+	if !slices.ContainsFunc(wildcards, l.isSuspect) {
+		return nil, err
+	}
 	marker, err := l.rows.FindMarker(ctx, id)
 	if err != nil || marker.GetAccount() == "" {
 		return nil, err

@@ -674,9 +674,11 @@ type ListRevocationsRequest struct {
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	// Empty for the shard's first page.
-	PageToken     []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageToken []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The writes of these count as those of principal. They are the admin tokens that descend from it.
+	DescendantPrincipals []string `protobuf:"bytes,6,rep,name=descendant_principals,json=descendantPrincipals,proto3" json:"descendant_principals,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListRevocationsRequest) Reset() {
@@ -740,6 +742,13 @@ func (x *ListRevocationsRequest) GetEndTime() *timestamppb.Timestamp {
 func (x *ListRevocationsRequest) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
+	}
+	return nil
+}
+
+func (x *ListRevocationsRequest) GetDescendantPrincipals() []string {
+	if x != nil {
+		return x.DescendantPrincipals
 	}
 	return nil
 }
@@ -1061,7 +1070,7 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	" \x03(\tR\x06scopes\x12\x1a\n" +
 	"\bdisabled\x18\v \x01(\bR\bdisabled\x12'\n" +
 	"\x0fdocument_digest\x18\f \x01(\fR\x0edocumentDigest\x12*\n" +
-	"\x11ancestor_token_id\x18\r \x01(\tR\x0fancestorTokenId\"\xdd\x01\n" +
+	"\x11ancestor_token_id\x18\r \x01(\tR\x0fancestorTokenId\"\x92\x02\n" +
 	"\x16ListRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x129\n" +
@@ -1069,7 +1078,8 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\fR\tpageToken\"\xf4\x01\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\x123\n" +
+	"\x15descendant_principals\x18\x06 \x03(\tR\x14descendantPrincipals\"\xf4\x01\n" +
 	"\x0eRevocationPage\x129\n" +
 	"\arecords\x18\x01 \x03(\v2\x1f.tessaly.vault.v1.RevokedRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12\x1f\n" +

@@ -181,7 +181,9 @@ type EventFilter struct {
 	// Any prefix of account names. It also selects the revocations of the prefixes that overlap it.
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// As in TimelineSeries.
-	Operations    []string `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	Operations []string `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Selects the events of any of these principals, in addition to those of principal.
+	Principals    []string `protobuf:"bytes,4,rep,name=principals,proto3" json:"principals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,13 +239,23 @@ func (x *EventFilter) GetOperations() []string {
 	return nil
 }
 
+func (x *EventFilter) GetPrincipals() []string {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
+}
+
 type ListEventsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Filter *EventFilter           `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The first and the last commit time, in Unix nanoseconds. A start_time of zero selects the oldest retained entry.
-	StartTime     int64 `protobuf:"fixed64,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	EndTime       int64 `protobuf:"fixed64,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	StartTime int64 `protobuf:"fixed64,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   int64 `protobuf:"fixed64,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// If set, the page omits the events of the entry at start_time below this index, and can end within an entry. Otherwise it has
+	// whole entries, of which a single one can exceed the default message size of gRPC.
+	StartIndex    *uint32 `protobuf:"varint,5,opt,name=start_index,json=startIndex,proto3,oneof" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,9 +318,16 @@ func (x *ListEventsRequest) GetEndTime() int64 {
 	return 0
 }
 
+func (x *ListEventsRequest) GetStartIndex() uint32 {
+	if x != nil && x.StartIndex != nil {
+		return *x.StartIndex
+	}
+	return 0
+}
+
 type EventPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In commit order.
+	// In commit order. A page ends once it reaches 2,000 events or 1 MiB.
 	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// The page covers the commit times from start_time through this one. It is below start_time if those are not archived yet.
 	ThroughTime int64 `protobuf:"fixed64,2,opt,name=through_time,json=throughTime,proto3" json:"through_time,omitempty"`
@@ -316,8 +335,10 @@ type EventPage struct {
 	Gap *Gap `protobuf:"bytes,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	// The page ends with the copy's newest entry, which is older than a healthy copy's. Another copy may have later ones.
 	EndsAtLaggingHead bool `protobuf:"varint,4,opt,name=ends_at_lagging_head,json=endsAtLaggingHead,proto3" json:"ends_at_lagging_head,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The start_index of the next request. If it is not zero, the page also has the first events of the entry after through_time.
+	NextIndex     uint32 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventPage) Reset() {
@@ -376,6 +397,13 @@ func (x *EventPage) GetEndsAtLaggingHead() bool {
 		return x.EndsAtLaggingHead
 	}
 	return false
+}
+
+func (x *EventPage) GetNextIndex() uint32 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
 }
 
 // Event is what one operation did to one account, token or prefix. The sweep of expired records has no events.
@@ -672,6 +700,273 @@ func (x *PrincipalAccounts) GetAccounts() map[string]string {
 	return nil
 }
 
+type FindIssuanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindIssuanceRequest) Reset() {
+	*x = FindIssuanceRequest{}
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindIssuanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindIssuanceRequest) ProtoMessage() {}
+
+func (x *FindIssuanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindIssuanceRequest.ProtoReflect.Descriptor instead.
+func (*FindIssuanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_events_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindIssuanceRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+type Issuance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the copy does not have the token. It may lack index, request_id, audiences and the fields that compare two states.
+	// It also lacks principal, operation and sequence if the copy has the token, but not the entry that issued it.
+	Event *Event `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	// The parent is the last one. Empty for a rotation.
+	AncestorTokenIds []string `protobuf:"bytes,2,rep,name=ancestor_token_ids,json=ancestorTokenIds,proto3" json:"ancestor_token_ids,omitempty"`
+	// The issuance is in a gap, or the copy lacks the token and may be behind.
+	IsMissing     bool `protobuf:"varint,3,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Issuance) Reset() {
+	*x = Issuance{}
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Issuance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Issuance) ProtoMessage() {}
+
+func (x *Issuance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Issuance.ProtoReflect.Descriptor instead.
+func (*Issuance) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_events_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Issuance) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *Issuance) GetAncestorTokenIds() []string {
+	if x != nil {
+		return x.AncestorTokenIds
+	}
+	return nil
+}
+
+func (x *Issuance) GetIsMissing() bool {
+	if x != nil {
+		return x.IsMissing
+	}
+	return false
+}
+
+type ListDerivedIssuancesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The first and the last commit time, in Unix nanoseconds.
+	StartTime int64 `protobuf:"fixed64,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   int64 `protobuf:"fixed64,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// Selects the rotations of these tokens.
+	ReplacedTokenIds []string `protobuf:"bytes,4,rep,name=replaced_token_ids,json=replacedTokenIds,proto3" json:"replaced_token_ids,omitempty"`
+	// Selects the tokens of these accounts that have a parent.
+	ParentAccounts []string `protobuf:"bytes,5,rep,name=parent_accounts,json=parentAccounts,proto3" json:"parent_accounts,omitempty"`
+	// That of the previous page. It applies to the first of parent_accounts.
+	AfterPosition []byte `protobuf:"bytes,6,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDerivedIssuancesRequest) Reset() {
+	*x = ListDerivedIssuancesRequest{}
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDerivedIssuancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDerivedIssuancesRequest) ProtoMessage() {}
+
+func (x *ListDerivedIssuancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDerivedIssuancesRequest.ProtoReflect.Descriptor instead.
+func (*ListDerivedIssuancesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_events_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListDerivedIssuancesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListDerivedIssuancesRequest) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *ListDerivedIssuancesRequest) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *ListDerivedIssuancesRequest) GetReplacedTokenIds() []string {
+	if x != nil {
+		return x.ReplacedTokenIds
+	}
+	return nil
+}
+
+func (x *ListDerivedIssuancesRequest) GetParentAccounts() []string {
+	if x != nil {
+		return x.ParentAccounts
+	}
+	return nil
+}
+
+func (x *ListDerivedIssuancesRequest) GetAfterPosition() []byte {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return nil
+}
+
+type IssuancePage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Issuances []*Issuance            `protobuf:"bytes,1,rep,name=issuances,proto3" json:"issuances,omitempty"`
+	// The next request omits this many of replaced_token_ids, and then of parent_accounts.
+	CompletedCount uint32 `protobuf:"varint,2,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
+	// Set if the page ends within an account.
+	AfterPosition []byte `protobuf:"bytes,3,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	// The copy has every entry of the interval.
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuancePage) Reset() {
+	*x = IssuancePage{}
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuancePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuancePage) ProtoMessage() {}
+
+func (x *IssuancePage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_events_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuancePage.ProtoReflect.Descriptor instead.
+func (*IssuancePage) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_events_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IssuancePage) GetIssuances() []*Issuance {
+	if x != nil {
+		return x.Issuances
+	}
+	return nil
+}
+
+func (x *IssuancePage) GetCompletedCount() uint32 {
+	if x != nil {
+		return x.CompletedCount
+	}
+	return 0
+}
+
+func (x *IssuancePage) GetAfterPosition() []byte {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return nil
+}
+
+func (x *IssuancePage) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_api_tessaly_vault_v1_events_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_events_proto_rawDesc = "" +
@@ -682,24 +977,32 @@ const file_api_tessaly_vault_v1_events_proto_rawDesc = "" +
 	"\fEventHorizon\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"c\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x83\x01\n" +
 	"\vEventFilter\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\tR\n" +
-	"operations\"\x9a\x01\n" +
+	"operations\x12\x1e\n" +
+	"\n" +
+	"principals\x18\x04 \x03(\tR\n" +
+	"principals\"\xd0\x01\n" +
 	"\x11ListEventsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\x06filter\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.EventFilterR\x06filter\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x03 \x01(\x10R\tstartTime\x12\x19\n" +
-	"\bend_time\x18\x04 \x01(\x10R\aendTime\"\xb9\x01\n" +
+	"\bend_time\x18\x04 \x01(\x10R\aendTime\x12$\n" +
+	"\vstart_index\x18\x05 \x01(\rH\x00R\n" +
+	"startIndex\x88\x01\x01B\x0e\n" +
+	"\f_start_index\"\xd8\x01\n" +
 	"\tEventPage\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.tessaly.vault.v1.EventR\x06events\x12!\n" +
 	"\fthrough_time\x18\x02 \x01(\x10R\vthroughTime\x12'\n" +
 	"\x03gap\x18\x03 \x01(\v2\x15.tessaly.vault.v1.GapR\x03gap\x12/\n" +
-	"\x14ends_at_lagging_head\x18\x04 \x01(\bR\x11endsAtLaggingHead\"\x97\x05\n" +
+	"\x14ends_at_lagging_head\x18\x04 \x01(\bR\x11endsAtLaggingHead\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x05 \x01(\rR\tnextIndex\"\x97\x05\n" +
 	"\x05Event\x12\x1f\n" +
 	"\vcommit_time\x18\x01 \x01(\x10R\n" +
 	"commitTime\x12\x1a\n" +
@@ -733,18 +1036,41 @@ const file_api_tessaly_vault_v1_events_proto_rawDesc = "" +
 	"\baccounts\x18\x01 \x03(\v21.tessaly.vault.v1.PrincipalAccounts.AccountsEntryR\baccounts\x1a;\n" +
 	"\rAccountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x13FindIssuanceRequest\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\"\x86\x01\n" +
+	"\bIssuance\x12-\n" +
+	"\x05event\x18\x01 \x01(\v2\x17.tessaly.vault.v1.EventR\x05event\x12,\n" +
+	"\x12ancestor_token_ids\x18\x02 \x03(\tR\x10ancestorTokenIds\x12\x1d\n" +
+	"\n" +
+	"is_missing\x18\x03 \x01(\bR\tisMissing\"\xeb\x01\n" +
+	"\x1bListDerivedIssuancesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\x10R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x03 \x01(\x10R\aendTime\x12,\n" +
+	"\x12replaced_token_ids\x18\x04 \x03(\tR\x10replacedTokenIds\x12'\n" +
+	"\x0fparent_accounts\x18\x05 \x03(\tR\x0eparentAccounts\x12%\n" +
+	"\x0eafter_position\x18\x06 \x01(\fR\rafterPosition\"\xb9\x01\n" +
+	"\fIssuancePage\x128\n" +
+	"\tissuances\x18\x01 \x03(\v2\x1a.tessaly.vault.v1.IssuanceR\tissuances\x12'\n" +
+	"\x0fcompleted_count\x18\x02 \x01(\rR\x0ecompletedCount\x12%\n" +
+	"\x0eafter_position\x18\x03 \x01(\fR\rafterPosition\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete*p\n" +
 	"\x06Change\x12\x16\n" +
 	"\x12CHANGE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCHANGE_CREATED\x10\x01\x12\x12\n" +
 	"\x0eCHANGE_UPDATED\x10\x02\x12\x12\n" +
 	"\x0eCHANGE_DELETED\x10\x03\x12\x12\n" +
-	"\x0eCHANGE_REVOKED\x10\x042\xa9\x02\n" +
+	"\x0eCHANGE_REVOKED\x10\x042\xe3\x03\n" +
 	"\fEventService\x12[\n" +
 	"\x0fGetEventHorizon\x12(.tessaly.vault.v1.GetEventHorizonRequest\x1a\x1e.tessaly.vault.v1.EventHorizon\x12N\n" +
 	"\n" +
 	"ListEvents\x12#.tessaly.vault.v1.ListEventsRequest\x1a\x1b.tessaly.vault.v1.EventPage\x12l\n" +
-	"\x15FindPrincipalAccounts\x12..tessaly.vault.v1.FindPrincipalAccountsRequest\x1a#.tessaly.vault.v1.PrincipalAccountsB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
+	"\x15FindPrincipalAccounts\x12..tessaly.vault.v1.FindPrincipalAccountsRequest\x1a#.tessaly.vault.v1.PrincipalAccounts\x12Q\n" +
+	"\fFindIssuance\x12%.tessaly.vault.v1.FindIssuanceRequest\x1a\x1a.tessaly.vault.v1.Issuance\x12e\n" +
+	"\x14ListDerivedIssuances\x12-.tessaly.vault.v1.ListDerivedIssuancesRequest\x1a\x1e.tessaly.vault.v1.IssuancePageB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
 
 var (
 	file_api_tessaly_vault_v1_events_proto_rawDescOnce sync.Once
@@ -759,7 +1085,7 @@ func file_api_tessaly_vault_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tessaly_vault_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tessaly_vault_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_tessaly_vault_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_tessaly_vault_v1_events_proto_goTypes = []any{
 	(Change)(0),                          // 0: tessaly.vault.v1.Change
 	(*GetEventHorizonRequest)(nil),       // 1: tessaly.vault.v1.GetEventHorizonRequest
@@ -770,28 +1096,38 @@ var file_api_tessaly_vault_v1_events_proto_goTypes = []any{
 	(*Event)(nil),                        // 6: tessaly.vault.v1.Event
 	(*FindPrincipalAccountsRequest)(nil), // 7: tessaly.vault.v1.FindPrincipalAccountsRequest
 	(*PrincipalAccounts)(nil),            // 8: tessaly.vault.v1.PrincipalAccounts
-	nil,                                  // 9: tessaly.vault.v1.PrincipalAccounts.AccountsEntry
-	(*timestamppb.Timestamp)(nil),        // 10: google.protobuf.Timestamp
-	(*Gap)(nil),                          // 11: tessaly.vault.v1.Gap
+	(*FindIssuanceRequest)(nil),          // 9: tessaly.vault.v1.FindIssuanceRequest
+	(*Issuance)(nil),                     // 10: tessaly.vault.v1.Issuance
+	(*ListDerivedIssuancesRequest)(nil),  // 11: tessaly.vault.v1.ListDerivedIssuancesRequest
+	(*IssuancePage)(nil),                 // 12: tessaly.vault.v1.IssuancePage
+	nil,                                  // 13: tessaly.vault.v1.PrincipalAccounts.AccountsEntry
+	(*timestamppb.Timestamp)(nil),        // 14: google.protobuf.Timestamp
+	(*Gap)(nil),                          // 15: tessaly.vault.v1.Gap
 }
 var file_api_tessaly_vault_v1_events_proto_depIdxs = []int32{
-	10, // 0: tessaly.vault.v1.EventHorizon.time:type_name -> google.protobuf.Timestamp
+	14, // 0: tessaly.vault.v1.EventHorizon.time:type_name -> google.protobuf.Timestamp
 	3,  // 1: tessaly.vault.v1.ListEventsRequest.filter:type_name -> tessaly.vault.v1.EventFilter
 	6,  // 2: tessaly.vault.v1.EventPage.events:type_name -> tessaly.vault.v1.Event
-	11, // 3: tessaly.vault.v1.EventPage.gap:type_name -> tessaly.vault.v1.Gap
+	15, // 3: tessaly.vault.v1.EventPage.gap:type_name -> tessaly.vault.v1.Gap
 	0,  // 4: tessaly.vault.v1.Event.change:type_name -> tessaly.vault.v1.Change
-	9,  // 5: tessaly.vault.v1.PrincipalAccounts.accounts:type_name -> tessaly.vault.v1.PrincipalAccounts.AccountsEntry
-	1,  // 6: tessaly.vault.v1.EventService.GetEventHorizon:input_type -> tessaly.vault.v1.GetEventHorizonRequest
-	4,  // 7: tessaly.vault.v1.EventService.ListEvents:input_type -> tessaly.vault.v1.ListEventsRequest
-	7,  // 8: tessaly.vault.v1.EventService.FindPrincipalAccounts:input_type -> tessaly.vault.v1.FindPrincipalAccountsRequest
-	2,  // 9: tessaly.vault.v1.EventService.GetEventHorizon:output_type -> tessaly.vault.v1.EventHorizon
-	5,  // 10: tessaly.vault.v1.EventService.ListEvents:output_type -> tessaly.vault.v1.EventPage
-	8,  // 11: tessaly.vault.v1.EventService.FindPrincipalAccounts:output_type -> tessaly.vault.v1.PrincipalAccounts
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: tessaly.vault.v1.PrincipalAccounts.accounts:type_name -> tessaly.vault.v1.PrincipalAccounts.AccountsEntry
+	6,  // 6: tessaly.vault.v1.Issuance.event:type_name -> tessaly.vault.v1.Event
+	10, // 7: tessaly.vault.v1.IssuancePage.issuances:type_name -> tessaly.vault.v1.Issuance
+	1,  // 8: tessaly.vault.v1.EventService.GetEventHorizon:input_type -> tessaly.vault.v1.GetEventHorizonRequest
+	4,  // 9: tessaly.vault.v1.EventService.ListEvents:input_type -> tessaly.vault.v1.ListEventsRequest
+	7,  // 10: tessaly.vault.v1.EventService.FindPrincipalAccounts:input_type -> tessaly.vault.v1.FindPrincipalAccountsRequest
+	9,  // 11: tessaly.vault.v1.EventService.FindIssuance:input_type -> tessaly.vault.v1.FindIssuanceRequest
+	11, // 12: tessaly.vault.v1.EventService.ListDerivedIssuances:input_type -> tessaly.vault.v1.ListDerivedIssuancesRequest
+	2,  // 13: tessaly.vault.v1.EventService.GetEventHorizon:output_type -> tessaly.vault.v1.EventHorizon
+	5,  // 14: tessaly.vault.v1.EventService.ListEvents:output_type -> tessaly.vault.v1.EventPage
+	8,  // 15: tessaly.vault.v1.EventService.FindPrincipalAccounts:output_type -> tessaly.vault.v1.PrincipalAccounts
+	10, // 16: tessaly.vault.v1.EventService.FindIssuance:output_type -> tessaly.vault.v1.Issuance
+	12, // 17: tessaly.vault.v1.EventService.ListDerivedIssuances:output_type -> tessaly.vault.v1.IssuancePage
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_events_proto_init() }
@@ -800,13 +1136,14 @@ func file_api_tessaly_vault_v1_events_proto_init() {
 		return
 	}
 	file_api_tessaly_vault_v1_vault_proto_init()
+	file_api_tessaly_vault_v1_events_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_events_proto_rawDesc), len(file_api_tessaly_vault_v1_events_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

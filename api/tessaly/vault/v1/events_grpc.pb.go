@@ -22,6 +22,8 @@ const (
 	EventService_GetEventHorizon_FullMethodName       = "/tessaly.vault.v1.EventService/GetEventHorizon"
 	EventService_ListEvents_FullMethodName            = "/tessaly.vault.v1.EventService/ListEvents"
 	EventService_FindPrincipalAccounts_FullMethodName = "/tessaly.vault.v1.EventService/FindPrincipalAccounts"
+	EventService_FindIssuance_FullMethodName          = "/tessaly.vault.v1.EventService/FindIssuance"
+	EventService_ListDerivedIssuances_FullMethodName  = "/tessaly.vault.v1.EventService/ListDerivedIssuances"
 )
 
 // EventServiceClient is the client API for EventService service.
@@ -37,6 +39,10 @@ type EventServiceClient interface {
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*EventPage, error)
 	// FindPrincipalAccounts returns the accounts of principals of the form "token:TOKEN_ID".
 	FindPrincipalAccounts(ctx context.Context, in *FindPrincipalAccountsRequest, opts ...grpc.CallOption) (*PrincipalAccounts, error)
+	// FindIssuance returns who issued a token. If the copy lacks the token, it waits up to 3 s to reach the shard's leader.
+	FindIssuance(ctx context.Context, in *FindIssuanceRequest, opts ...grpc.CallOption) (*Issuance, error)
+	// ListDerivedIssuances returns the tokens of one shard that can derive from others, whoever issued them.
+	ListDerivedIssuances(ctx context.Context, in *ListDerivedIssuancesRequest, opts ...grpc.CallOption) (*IssuancePage, error)
 }
 
 type eventServiceClient struct {
@@ -77,6 +83,26 @@ func (c *eventServiceClient) FindPrincipalAccounts(ctx context.Context, in *Find
 	return out, nil
 }
 
+func (c *eventServiceClient) FindIssuance(ctx context.Context, in *FindIssuanceRequest, opts ...grpc.CallOption) (*Issuance, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Issuance)
+	err := c.cc.Invoke(ctx, EventService_FindIssuance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *eventServiceClient) ListDerivedIssuances(ctx context.Context, in *ListDerivedIssuancesRequest, opts ...grpc.CallOption) (*IssuancePage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IssuancePage)
+	err := c.cc.Invoke(ctx, EventService_ListDerivedIssuances_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // EventServiceServer is the server API for EventService service.
 // All implementations must embed UnimplementedEventServiceServer
 // for forward compatibility.
@@ -90,6 +116,10 @@ type EventServiceServer interface {
 	ListEvents(context.Context, *ListEventsRequest) (*EventPage, error)
 	// FindPrincipalAccounts returns the accounts of principals of the form "token:TOKEN_ID".
 	FindPrincipalAccounts(context.Context, *FindPrincipalAccountsRequest) (*PrincipalAccounts, error)
+	// FindIssuance returns who issued a token. If the copy lacks the token, it waits up to 3 s to reach the shard's leader.
+	FindIssuance(context.Context, *FindIssuanceRequest) (*Issuance, error)
+	// ListDerivedIssuances returns the tokens of one shard that can derive from others, whoever issued them.
+	ListDerivedIssuances(context.Context, *ListDerivedIssuancesRequest) (*IssuancePage, error)
 	mustEmbedUnimplementedEventServiceServer()
 }
 
@@ -108,6 +138,12 @@ func (UnimplementedEventServiceServer) ListEvents(context.Context, *ListEventsRe
 }
 func (UnimplementedEventServiceServer) FindPrincipalAccounts(context.Context, *FindPrincipalAccountsRequest) (*PrincipalAccounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindPrincipalAccounts not implemented")
+}
+func (UnimplementedEventServiceServer) FindIssuance(context.Context, *FindIssuanceRequest) (*Issuance, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindIssuance not implemented")
+}
+func (UnimplementedEventServiceServer) ListDerivedIssuances(context.Context, *ListDerivedIssuancesRequest) (*IssuancePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDerivedIssuances not implemented")
 }
 func (UnimplementedEventServiceServer) mustEmbedUnimplementedEventServiceServer() {}
 func (UnimplementedEventServiceServer) testEmbeddedByValue()                      {}
@@ -184,6 +220,42 @@ func _EventService_FindPrincipalAccounts_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EventService_FindIssuance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindIssuanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventServiceServer).FindIssuance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventService_FindIssuance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventServiceServer).FindIssuance(ctx, req.(*FindIssuanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EventService_ListDerivedIssuances_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDerivedIssuancesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventServiceServer).ListDerivedIssuances(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventService_ListDerivedIssuances_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventServiceServer).ListDerivedIssuances(ctx, req.(*ListDerivedIssuancesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // EventService_ServiceDesc is the grpc.ServiceDesc for EventService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +274,14 @@ var EventService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindPrincipalAccounts",
 			Handler:    _EventService_FindPrincipalAccounts_Handler,
+		},
+		{
+			MethodName: "FindIssuance",
+			Handler:    _EventService_FindIssuance_Handler,
+		},
+		{
+			MethodName: "ListDerivedIssuances",
+			Handler:    _EventService_ListDerivedIssuances_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -305,8 +305,10 @@ type RestorePlan struct {
 	// Undone writes of blocked_principals come back, or the history lacks the entries to rule that out. The approval then
 	// needs accept_reinstated_writes.
 	RequiresAcceptance bool `protobuf:"varint,16,opt,name=requires_acceptance,json=requiresAcceptance,proto3" json:"requires_acceptance,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of undone_writes that are tokens and descend from a named principal, as in RecordDiff.descends_from, with that principal.
+	DescendantPrincipals map[string]string `protobuf:"bytes,17,rep,name=descendant_principals,json=descendantPrincipals,proto3" json:"descendant_principals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
@@ -451,6 +453,13 @@ func (x *RestorePlan) GetRequiresAcceptance() bool {
 	return false
 }
 
+func (x *RestorePlan) GetDescendantPrincipals() map[string]string {
+	if x != nil {
+		return x.DescendantPrincipals
+	}
+	return nil
+}
+
 type RestoreDiff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*RecordDiff          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -521,11 +530,14 @@ type RecordDiff struct {
 	CurrentScopes    []string `protobuf:"bytes,7,rep,name=current_scopes,json=currentScopes,proto3" json:"current_scopes,omitempty"`
 	RestoredScopes   []string `protobuf:"bytes,8,rep,name=restored_scopes,json=restoredScopes,proto3" json:"restored_scopes,omitempty"`
 	RestoredDisabled bool     `protobuf:"varint,9,opt,name=restored_disabled,json=restoredDisabled,proto3" json:"restored_disabled,omitempty"`
-	// For a token that is removed: the principal of changed_by_principal or blocked_principals that issued one of its
-	// ancestors after the target time, if any.
-	DescendsFrom  string `protobuf:"bytes,10,opt,name=descends_from,json=descendsFrom,proto3" json:"descends_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a token that is removed: the principal of changed_by_principal or blocked_principals from which its issuer or one
+	// of its ancestors descends, if any. A token descends from the principal that issued it after the target time, and from those
+	// from which that principal or the token's ancestors descend.
+	DescendsFrom string `protobuf:"bytes,10,opt,name=descends_from,json=descendsFrom,proto3" json:"descends_from,omitempty"`
+	// Those of writers that descend from such a principal.
+	DescendantWriters []string `protobuf:"bytes,11,rep,name=descendant_writers,json=descendantWriters,proto3" json:"descendant_writers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecordDiff) Reset() {
@@ -626,6 +638,13 @@ func (x *RecordDiff) GetDescendsFrom() string {
 		return x.DescendsFrom
 	}
 	return ""
+}
+
+func (x *RecordDiff) GetDescendantWriters() []string {
+	if x != nil {
+		return x.DescendantWriters
+	}
+	return nil
 }
 
 type ApproveRestoreRequest struct {
@@ -1010,7 +1029,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\tR\toperation\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12F\n" +
-	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\x93\t\n" +
+	"\x11first_commit_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ffirstCommitTime\"\xca\n" +
+	"\n" +
 	"\vRestorePlan\x123\n" +
 	"\achanges\x18\x01 \x01(\v2\x19.tessaly.v1.RestoreReportR\achanges\x122\n" +
 	"\x15kept_revocation_count\x18\x02 \x01(\x04R\x13keptRevocationCount\x126\n" +
@@ -1029,7 +1049,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x15first_reinstated_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x13firstReinstatedTime\x12W\n" +
 	"\x0eremoved_tokens\x18\x0e \x03(\v20.tessaly.vault.v1.RestorePlan.RemovedTokensEntryR\rremovedTokens\x12\x15\n" +
 	"\x06job_id\x18\x0f \x01(\tR\x05jobId\x12/\n" +
-	"\x13requires_acceptance\x18\x10 \x01(\bR\x12requiresAcceptance\x1a?\n" +
+	"\x13requires_acceptance\x18\x10 \x01(\bR\x12requiresAcceptance\x12l\n" +
+	"\x15descendant_principals\x18\x11 \x03(\v27.tessaly.vault.v1.RestorePlan.DescendantPrincipalsEntryR\x14descendantPrincipals\x1a?\n" +
 	"\x11UndoneWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
@@ -1038,10 +1059,13 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12RemovedTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"x\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
+	"\x19DescendantPrincipalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\vRestoreDiff\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.tessaly.vault.v1.RecordDiffR\arecords\x121\n" +
-	"\x04plan\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.RestorePlanR\x04plan\"\xd9\x02\n" +
+	"\x04plan\x18\x02 \x01(\v2\x1d.tessaly.vault.v1.RestorePlanR\x04plan\"\x88\x03\n" +
 	"\n" +
 	"RecordDiff\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
@@ -1054,7 +1078,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x0frestored_scopes\x18\b \x03(\tR\x0erestoredScopes\x12+\n" +
 	"\x11restored_disabled\x18\t \x01(\bR\x10restoredDisabled\x12#\n" +
 	"\rdescends_from\x18\n" +
-	" \x01(\tR\fdescendsFrom\"\xb0\x03\n" +
+	" \x01(\tR\fdescendsFrom\x12-\n" +
+	"\x12descendant_writers\x18\v \x03(\tR\x11descendantWriters\"\xb0\x03\n" +
 	"\x15ApproveRestoreRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12F\n" +
 	"\rspecification\x18\x02 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12B\n" +
@@ -1104,7 +1129,7 @@ func file_api_tessaly_vault_v1_restore_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_restore_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_tessaly_vault_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	(*PlanRestoreRequest)(nil),       // 0: tessaly.vault.v1.PlanRestoreRequest
 	(*FindEarlierWritesRequest)(nil), // 1: tessaly.vault.v1.FindEarlierWritesRequest
@@ -1121,50 +1146,52 @@ var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	nil,                              // 12: tessaly.vault.v1.RestorePlan.UndoneWritesEntry
 	nil,                              // 13: tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
 	nil,                              // 14: tessaly.vault.v1.RestorePlan.RemovedTokensEntry
-	(*v1.RestoreSpecification)(nil),  // 15: tessaly.v1.RestoreSpecification
-	(*timestamppb.Timestamp)(nil),    // 16: google.protobuf.Timestamp
-	(*v1.RestoreReport)(nil),         // 17: tessaly.v1.RestoreReport
-	(*v1.RestoreStatus)(nil),         // 18: tessaly.v1.RestoreStatus
+	nil,                              // 15: tessaly.vault.v1.RestorePlan.DescendantPrincipalsEntry
+	(*v1.RestoreSpecification)(nil),  // 16: tessaly.v1.RestoreSpecification
+	(*timestamppb.Timestamp)(nil),    // 17: google.protobuf.Timestamp
+	(*v1.RestoreReport)(nil),         // 18: tessaly.v1.RestoreReport
+	(*v1.RestoreStatus)(nil),         // 19: tessaly.v1.RestoreStatus
 }
 var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
-	15, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	15, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	16, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	16, // 1: tessaly.vault.v1.FindEarlierWritesRequest.specification:type_name -> tessaly.v1.RestoreSpecification
 	3,  // 2: tessaly.vault.v1.EarlierWrites.series:type_name -> tessaly.vault.v1.EarlierWriteSeries
-	16, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
-	16, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
-	17, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
+	17, // 3: tessaly.vault.v1.EarlierWrites.searched_since:type_name -> google.protobuf.Timestamp
+	17, // 4: tessaly.vault.v1.EarlierWriteSeries.first_commit_time:type_name -> google.protobuf.Timestamp
+	18, // 5: tessaly.vault.v1.RestorePlan.changes:type_name -> tessaly.v1.RestoreReport
 	12, // 6: tessaly.vault.v1.RestorePlan.undone_writes:type_name -> tessaly.vault.v1.RestorePlan.UndoneWritesEntry
-	16, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
+	17, // 7: tessaly.vault.v1.RestorePlan.stale_since:type_name -> google.protobuf.Timestamp
 	13, // 8: tessaly.vault.v1.RestorePlan.reinstated_writes:type_name -> tessaly.vault.v1.RestorePlan.ReinstatedWritesEntry
-	16, // 9: tessaly.vault.v1.RestorePlan.first_reinstated_time:type_name -> google.protobuf.Timestamp
+	17, // 9: tessaly.vault.v1.RestorePlan.first_reinstated_time:type_name -> google.protobuf.Timestamp
 	14, // 10: tessaly.vault.v1.RestorePlan.removed_tokens:type_name -> tessaly.vault.v1.RestorePlan.RemovedTokensEntry
-	6,  // 11: tessaly.vault.v1.RestoreDiff.records:type_name -> tessaly.vault.v1.RecordDiff
-	4,  // 12: tessaly.vault.v1.RestoreDiff.plan:type_name -> tessaly.vault.v1.RestorePlan
-	15, // 13: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
-	17, // 14: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
-	15, // 15: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
-	16, // 16: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
-	17, // 17: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
-	10, // 18: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
-	0,  // 19: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
-	0,  // 20: tessaly.vault.v1.RestoreService.DiffRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
-	1,  // 21: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
-	7,  // 22: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
-	9,  // 23: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
-	9,  // 24: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	9,  // 25: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 26: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
-	5,  // 27: tessaly.vault.v1.RestoreService.DiffRestore:output_type -> tessaly.vault.v1.RestoreDiff
-	2,  // 28: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
-	8,  // 29: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
-	11, // 30: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
-	18, // 31: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	18, // 32: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 11: tessaly.vault.v1.RestorePlan.descendant_principals:type_name -> tessaly.vault.v1.RestorePlan.DescendantPrincipalsEntry
+	6,  // 12: tessaly.vault.v1.RestoreDiff.records:type_name -> tessaly.vault.v1.RecordDiff
+	4,  // 13: tessaly.vault.v1.RestoreDiff.plan:type_name -> tessaly.vault.v1.RestorePlan
+	16, // 14: tessaly.vault.v1.ApproveRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
+	18, // 15: tessaly.vault.v1.ApproveRestoreRequest.planned_changes:type_name -> tessaly.v1.RestoreReport
+	16, // 16: tessaly.vault.v1.RestoreApproval.specification:type_name -> tessaly.v1.RestoreSpecification
+	17, // 17: tessaly.vault.v1.RestoreApproval.approve_time:type_name -> google.protobuf.Timestamp
+	18, // 18: tessaly.vault.v1.RestoreApproval.planned_changes:type_name -> tessaly.v1.RestoreReport
+	10, // 19: tessaly.vault.v1.GetApprovalResponse.approval:type_name -> tessaly.vault.v1.RestoreApproval
+	0,  // 20: tessaly.vault.v1.RestoreService.PlanRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	0,  // 21: tessaly.vault.v1.RestoreService.DiffRestore:input_type -> tessaly.vault.v1.PlanRestoreRequest
+	1,  // 22: tessaly.vault.v1.RestoreService.FindEarlierWrites:input_type -> tessaly.vault.v1.FindEarlierWritesRequest
+	7,  // 23: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
+	9,  // 24: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
+	9,  // 25: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	9,  // 26: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	4,  // 27: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
+	5,  // 28: tessaly.vault.v1.RestoreService.DiffRestore:output_type -> tessaly.vault.v1.RestoreDiff
+	2,  // 29: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
+	8,  // 30: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
+	11, // 31: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
+	19, // 32: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	19, // 33: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_restore_proto_init() }
@@ -1178,7 +1205,7 @@ func file_api_tessaly_vault_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_restore_proto_rawDesc), len(file_api_tessaly_vault_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
