@@ -34,4 +34,4 @@ A missing claim refuses the creation. If the list has the name, the gateway send
 
 Each shard gets the revocation of its rule, or else of an ID that has expired, under the request's ID and with a fingerprint of the name. A call succeeds only
 once all shards have stored a result, so a later attempt changes nothing. A shard whose index is not current gets nothing, because it would store a wrong
-result for good. Stores of 61c3ceb4 evaluate these operations correctly, so revocations do not wait for the upgrade.
+result for good. The rule's own shard [comes first](bug-repeated-rule-revocation-took-the-successor.md). Stores of 61c3ceb4 evaluate these operations correctly, so revocations do not wait for the upgrade.

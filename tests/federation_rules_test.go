@@ -1,9 +1,13 @@
 package tests
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -102,4 +106,45 @@ func TestIssuanceCreatesNoFederationRule(t *testing.T) {
 		Account: ledgerAccount, FederationRule: &tessalyv1.FederationRule{Name: "ledger", Issuer: "no URL", Audience: "tessaly", Subject: "ledger"},
 	})
 	require.Equal(t, client.ReasonInvalidArgument, client.ReasonOf(err), "%v", err)
+}
+
+// The successor is on a shard that has missed the revocation's first attempt.
+func TestRepeatOfAnInterruptedRuleRevocationSparesTheSuccessor(t *testing.T) {
+	c := startCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 4})
+	accounts := c.createAccountOnEveryShard()
+	listVoters := func(account string) []string {
+		return c.getReplica(c.waitForLeader(account, c.listGateways()...), account).GetVoters()
+	}
+	voters := listVoters(accounts[0])
+	paused, caller := voters[1:], c.openGatewayClient(voters[0])
+	availableIndex := slices.IndexFunc(accounts, func(account string) bool {
+		others := listVoters(account)
+		return !slices.Contains(others, paused[0]) || !slices.Contains(others, paused[1])
+	})
+	createRule := func(name, account string) string {
+		created, err := c.operator.CreateFederationRule(c.ctx, buildFixedKeyRule(t, name, account))
+		require.NoError(t, err)
+		return created.TokenID
+	}
+	revokeRule := func(name string, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		defer cancel()
+		_, err := caller.RevokeFederationRule(ctx, name, client.WithRequestID("revoke-"+name))
+		return err
+	}
+	revokedID := createRule("replaced", accounts[availableIndex])
+	createRule("missed", accounts[0])
+
+	require.NoError(t, errors.Join(c.PauseNode(paused[0]), c.PauseNode(paused[1])))
+	c.waitUntil(func() error {
+		require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("replaced", refusalTimeout*2)))
+		rule, err := caller.GetToken(c.ctx, revokedID)
+		return errors.Join(err, expectTrue(rule.State == client.StateRevoked, "state=%v", rule.State))
+	})
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("missed", refusalTimeout*2)))
+	require.NoError(t, errors.Join(c.ResumeNode(paused[0]), c.ResumeNode(paused[1]), c.WaitUntilReady(c.ctx, c.listGateways()...)))
+
+	successorID := createRule("replaced", accounts[0])
+	require.NoError(t, errors.Join(revokeRule("replaced", time.Minute), revokeRule("missed", time.Minute)))
+	require.Equal(t, []string{successorID}, c.listRuleIDs())
 }

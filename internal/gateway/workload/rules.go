@@ -110,12 +110,13 @@ func (s *Service) RevokeRule(ctx context.Context, begun *write.Request, request 
 	var named write.NamedRules
 	proof, now := s.state.Synchronize(ctx, AllShards), s.state.ReadTime()
 	for _, rule := range s.state.ListRules() {
-		switch {
-		case decodeRule(&rule, now).GetRule().GetName() != request.GetName():
+		switch record := decodeRule(&rule, now); {
+		case record.GetRule().GetName() != request.GetName():
 		case rule.Facts.Revoked:
 			named.RevokedIDs = append(named.RevokedIDs, rule.ID)
 		default:
 			named.UnrevokedIDs = append(named.UnrevokedIDs, rule.ID)
+			named.CreateTimes = append(named.CreateTimes, record.GetCreateTime().AsTime())
 		}
 	}
 	for shard := range int(s.topology.Get().GetShardCount()) {

@@ -13,8 +13,6 @@ import (
 	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
-	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/gateway/routing"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
 )
@@ -150,77 +148,4 @@ func (c *writeCall) claimRuleName(owner *shard) (*nodepb.RuleStep, error) {
 	results, err := c.sendParts("", step, claims)
 	claimTime := first.GetCommitTime().AsTime().UnixNano()
 	return &nodepb.RuleStep{Kind: &nodepb.RuleStep_ClaimTime{ClaimTime: claimTime}}, cmp.Or(err, findFirstError(results))
-}
-
-// NamedRules is what a gateway's index has under one name.
-type NamedRules struct {
-	// UnrevokedIDs has at most one rule, apart from those that an earlier release has created.
-	UnrevokedIDs, RevokedIDs []token.ID
-	// ShardErrors has, by shard number, nil if the lists have every write that was acknowledged before the request.
-	ShardErrors []error
-}
-
-// RevokeRule revokes the rules with a name, also the removed ones. Every shard records the request, because a delayed attempt may find
-// a later rule on any. While a shard is unavailable, it revokes the rules on the others, and reports an unknown outcome.
-func (r *Request) RevokeRule(ctx context.Context, request *tessalyv1.RevokeFederationRuleRequest, rules NamedRules) (*tessalyv1.WriteResult, error) {
-	c, err := r.beginRuleCall(ctx, registry.BuildRuleRevocation(request))
-	if err != nil {
-		return nil, err
-	}
-	defer c.reserved.Release()
-	shards := c.writer.getShards()
-	if len(shards) == 0 || len(rules.ShardErrors) != len(shards) {
-		return nil, routing.ErrNotFresh
-	}
-	availableShards := slices.DeleteFunc(slices.Clone(shards), func(target *shard) bool { return rules.ShardErrors[target.number] != nil })
-	if err := c.requireUnusedRequestID(availableShards); err != nil {
-		return nil, err
-	}
-	operations, err := c.selectRuleRevocations(availableShards, rules)
-	if err != nil {
-		return nil, err
-	}
-	// A store of the previous release ignores the step, and has no removed rule that a restore could recreate.
-	step := &nodepb.RuleStep{Kind: &nodepb.RuleStep_RevokedName{RevokedName: request.GetName()}}
-	results, err := c.sendParts(c.requestID, step, operations)
-	if err != nil {
-		return nil, err
-	}
-	revokedIndex := slices.IndexFunc(results, func(result *tessalyv1.WriteResult) bool { return result.GetAccountUid() != 0 })
-	switch failure := cmp.Or(cmp.Or(rules.ShardErrors...), findFirstError(results)); {
-	case failure != nil:
-		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "federation rule=%q may not be revoked: %v", request.GetName(), failure)
-	case revokedIndex < 0:
-		err = apierror.New(tessalyv1.ErrorReason_ERROR_REASON_NOT_FOUND, "federation rule=%q does not exist", request.GetName())
-	}
-	if c.writer.metrics.countOperation(c.operations[0], &tessalyv1.WriteResult{Error: apierror.ToProto(err)}); err != nil {
-		return nil, err
-	}
-	return results[revokedIndex], nil
-}
-
-// selectRuleRevocations returns one operation for each of shards, since all attempts must agree on their number. It first revokes
-// a shard's further rules.
-func (c *writeCall) selectRuleRevocations(shards []*shard, rules NamedRules) (map[*shard]*tessalyv1.Operation, error) {
-	ids := rules.UnrevokedIDs
-	if len(ids) == 0 {
-		ids = rules.RevokedIDs[:min(len(rules.RevokedIDs), 1)]
-	}
-	operations := make(map[*shard]*tessalyv1.Operation)
-	for _, target := range shards {
-		for _, id := range ids {
-			if owner, _ := c.writer.findShard(id.Slot()); owner != target {
-				continue
-			}
-			if operations[target] != nil {
-				if _, err := selectOnlyResult(c.sendParts("", nil, map[*shard]*tessalyv1.Operation{target: operations[target]})); err != nil {
-					return nil, err
-				}
-			}
-			operations[target] = registry.BuildTokenRevocation(id)
-		}
-		// The zero ID has expired, so its revocation changes nothing.
-		operations[target] = cmp.Or(operations[target], registry.BuildTokenRevocation(token.ID{}))
-	}
-	return operations, nil
 }

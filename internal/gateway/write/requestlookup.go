@@ -20,6 +20,8 @@ import (
 type lookupResult struct {
 	// isRepeat is set if a shard has the ID with the given fingerprint, and isReused if one has it with another.
 	isRepeat, isReused bool
+	// repeatShard is one that has set isRepeat.
+	repeatShard *shard
 	// unresolvedSecrets is that of a row which has set isReused.
 	unresolvedSecrets []byte
 }
@@ -42,7 +44,7 @@ func (c *writeCall) lookUpRequestID(ctx context.Context, shards []*shard, finger
 		case response.GetReused()[0]:
 			result.isReused, result.unresolvedSecrets = true, response.GetUnresolvedSecrets()[0]
 		case response.GetReused()[1]:
-			result.isRepeat = true
+			result.isRepeat, result.repeatShard = true, target
 		}
 	})
 	return result, err
