@@ -79,7 +79,7 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 	}
 	// A browser attaches an installed client certificate to the requests of any site.
 	crossOrigin := http.NewCrossOriginProtection()
-	jsonAPI = s.requireCredential(refuseIgnoredInput(jsonAPI))
+	jsonAPI = outlastHalfClose(s.requireCredential(refuseIgnoredInput(jsonAPI)))
 	mux.Handle("/v1/", crossOrigin.Handler(jsonAPI))
 	if s.Check == nil {
 		return nil
@@ -94,7 +94,7 @@ func (s *Services) RegisterHTTP(server *http.Server, mux *http.ServeMux) error {
 		s.registerTokenEndpoint(mux)
 	}
 	if s.Registry != nil {
-		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(http.HandlerFunc(s.handleRevocation)))
+		mux.Handle("POST /oauth2/revoke", crossOrigin.Handler(outlastHalfClose(http.HandlerFunc(s.handleRevocation))))
 	}
 	server.Handler = s.chargeRequests(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Envoy appends an end user's path, which mux would redirect if it contains "//" or "..". The plain path only saves the routing.

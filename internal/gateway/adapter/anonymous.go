@@ -30,7 +30,7 @@ func (s *Services) requireCredential(next http.Handler) http.Handler {
 
 // requireCredentialForLongBody is requireCredential that spares a usual check the recognition of its caller.
 func (s *Services) requireCredentialForLongBody(next http.Handler) http.Handler {
-	guarded := s.requireCredential(next)
+	guarded := outlastHalfClose(s.requireCredential(next))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.ContentLength < 0 || request.ContentLength > maxUnguardedBodyBytes {
 			guarded.ServeHTTP(response, request)

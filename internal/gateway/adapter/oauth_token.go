@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Services) registerTokenEndpoint(mux *http.ServeMux) {
-	mux.HandleFunc("POST /oauth2/token", s.handleTokenRequest)
+	mux.Handle("POST /oauth2/token", outlastHalfClose(http.HandlerFunc(s.handleTokenRequest)))
 	mux.HandleFunc("GET /.well-known/oauth-authorization-server", handleDiscovery)
 	// Many OAuth libraries look only here by default.
 	mux.HandleFunc("GET /.well-known/openid-configuration", handleDiscovery)
