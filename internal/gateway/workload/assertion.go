@@ -97,7 +97,8 @@ func containsValue(claim any, expected string) bool {
 	}
 }
 
-// matchRules returns the usable rules that accept the request's JWT. They are of one account, and there is at least one.
+// matchRules returns the usable rules that accept the request's JWT, which are of one account. It fails if there is none. With
+// errKeysUnavailable it also returns the matches, to which a rule without keys might belong.
 func (s *Service) matchRules(ctx context.Context, request *tokenRequest) (matches []credential, err error) {
 	now := s.state.ReadTime()
 	parsed, err := parseAssertion(request.assertion, now)
@@ -134,5 +135,5 @@ func (s *Service) matchRules(ctx context.Context, request *tokenRequest) (matche
 	}
 	// Every gateway prefers the same rule.
 	slices.SortFunc(matches, func(left, right credential) int { return strings.Compare(left.principalName, right.principalName) })
-	return matches, nil
+	return matches, failure
 }

@@ -128,6 +128,7 @@ func (s *Service) selectIssuance(ctx context.Context, request *tokenRequest) (pl
 		if request.assertion != "" {
 			parents, err = s.matchRules(ctx, request)
 		}
+		lacksKeys := errors.Is(err, errKeysUnavailable)
 		for _, parent := range parents {
 			if planned, err = s.planIssuance(request, parent); err != nil {
 				continue
@@ -135,6 +136,9 @@ func (s *Service) selectIssuance(ctx context.Context, request *tokenRequest) (pl
 				return nil
 			}
 			err = newError(codeRateLimited, "the credential obtains over %d tokens a second; reuse each until it expires", issuancesPerSecond)
+		}
+		if lacksKeys && planned == nil {
+			return errKeysUnavailable
 		}
 		return err
 	})

@@ -194,3 +194,26 @@ func TestHolderRevocationThatARecoveryLostIsNotAcknowledged(t *testing.T) {
 	state.setRevoked(id, false)
 	require.Equal(t, errInvalidClient, service.RevokeOwnToken(t.Context(), []string{secret}, "", errInvalidClient))
 }
+
+func TestRuleWithoutKeysMakesAnotherRulesRefusalUnavailable(t *testing.T) {
+	issuer := httptest.NewUnstartedServer(http.NotFoundHandler())
+	issuer.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	issuer.StartTLS()
+	defer issuer.Close()
+	service, state := newLaggingService(t)
+	form, keySet := signGrant(t, issuer.URL, time.Now().Add(time.Hour))
+	form.Set("scope", "read")
+	narrowID := state.addRule(t, &tessalyv1.FederationRule{Name: "narrow", Issuer: issuer.URL, Jwks: keySet})
+	state.changeRecord(narrowID, func(record *index.Record) { record.TokenScopes = []string{"other"} })
+	state.updateIndex()
+	_, err := service.IssueToken(t.Context(), form, nil)
+	require.ErrorContains(t, err, "expected one that the parent credential has")
+
+	state.addRule(t, &tessalyv1.FederationRule{Name: "wide", Issuer: issuer.URL})
+	state.updateIndex()
+	// The second request knows that the issuer is failing, and waits for no fetch.
+	for range 2 {
+		_, err = service.IssueToken(t.Context(), form, nil)
+		require.Equal(t, errKeysUnavailable, err)
+	}
+}

@@ -41,7 +41,11 @@ func (s *Service) verifySignatures(ctx context.Context, parsed *assertion, candi
 	}
 	fetchContext, cancel := ctx, context.CancelFunc(func() {})
 	if hasMatch {
+		undecidedCount := len(undecided)
 		undecided = slices.DeleteFunc(undecided, func(candidate *ruleCandidate) bool { return candidate.keys.IsIssuerFailing })
+		if len(undecided) < undecidedCount {
+			failure = errKeysUnavailable
+		}
 		fetchContext, cancel = context.WithTimeout(ctx, optionalFetchTimeout)
 	}
 	defer cancel()
