@@ -57,6 +57,7 @@ type Client struct {
 	unsettledWrites, committedWrites, rejectedWrites unsettledWrites
 	runningWrites                                    runningWrites
 	overloadRetries                                  *rate.Limiter
+	batchLimits                                      batchLimits
 	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
 	attemptTimeResumption atomic.Int64
 }
@@ -71,6 +72,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
 	c.isHedgeDelayAdaptive = isHedgeDelayAdaptive
 	c.backlog.Timeout, c.backlog.MinLimit = options.CheckTimeout, minBacklogLimit
+	c.batchLimits.revocations.TargetLatency, c.batchLimits.writes.TargetLatency = targetBatchLatency, targetBatchLatency
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.adminToken.Store(&options.AdminToken)
 	c.routing.Store(&routing{})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/batchlimit"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
 )
@@ -96,8 +97,19 @@ func (c *Client) GetImportedToken(ctx context.Context, sha256Text string) (Token
 // token that has one. An import has no request ID, so after an attempt without an answer every rejection is an unknown outcome.
 func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, options ImportOptions) ([]ImportResult, error) {
 	results := make([]ImportResult, len(tokens))
+	documentBytes := 0
+	for index := range tokens {
+		documentBytes += len(tokens[index].Document)
+	}
+	turn, failure := c.waitForBatchTurn(ctx, &c.batchLimits.writes, batchlimit.ComputeCost(batchlimit.ImportStepCount*len(tokens), documentBytes))
+	if failure != nil {
+		for index := range results {
+			results[index].Err = failure
+		}
+		return results, failure
+	}
+	defer turn.share.Release()
 	messages, states := make([]*tessalyv1.ImportedToken, len(tokens)), make([]writeState, len(tokens))
-	var failure *Error
 	for index, imported := range tokens {
 		if err := cmp.Or(validateSHA256(imported.SHA256), validateTokenScopes(imported.Scopes)); err != nil && failure == nil {
 			failure = newError(ReasonInvalidArgument, "tokens[%d]: %v", index, err)
@@ -114,8 +126,7 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 		failure = convertError(err)
 	}
 	if failure == nil {
-		kinds := []*tessalyv1.Operation{{Kind: new(tessalyv1.Operation_ImportStep)}}
-		failure = c.runWrite(ctx, kinds, func(ctx context.Context, connection *attempt) error {
+		failure = c.runBatch(ctx, turn, false, func(ctx context.Context, connection *attempt) error {
 			return sendImport(ctx, connection, messages, options, states)
 		})
 	}

@@ -50,13 +50,25 @@ func (a *attempt) Invoke(ctx context.Context, method string, request, response a
 // mayHaveArrived is false if the call failed before gRPC had an established connection for it.
 func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil || a.isSentOnStream }
 
+// retryPolicy has the times of one request's attempts.
+type retryPolicy struct {
+	// timeout covers all attempts, and attemptTimeout the first.
+	timeout, attemptTimeout time.Duration
+	// waitAfterRefusal reports whether a request that was refused as overloaded may be sent again.
+	waitAfterRefusal func(ctx context.Context, isRevocation bool) bool
+}
+
 // runWithRetries calls send on one gateway after another until it succeeds, fails with an error that
 // is not retryable, or runs out of time. It returns the last attempt's error, or that of an earlier
 // attempt if only that one reached a gateway.
 func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, *attempt) error) *Error {
-	ctx, cancel := context.WithTimeout(c.pinAdminToken(ctx), c.options.RequestTimeout)
+	return c.runWithPolicy(ctx, retryPolicy{timeout: c.options.RequestTimeout, attemptTimeout: firstAttemptTimeout, waitAfterRefusal: c.waitForOverloadRetry}, send)
+}
+
+func (c *Client) runWithPolicy(ctx context.Context, policy retryPolicy, send func(context.Context, *attempt) error) *Error {
+	ctx, cancel := context.WithTimeout(c.pinAdminToken(ctx), policy.timeout)
 	defer cancel()
-	attemptTimeout, retryDelay := firstAttemptTimeout, minRetryDelay
+	attemptTimeout, retryDelay := policy.attemptTimeout, minRetryDelay
 	var failure *Error
 	var triedGateways, rejectingGateways uint64
 	attemptCount, abandonedCount, hasReachedGateway := 0, 0, false
@@ -109,7 +121,7 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 		if now-startTime >= attemptTimeout {
 			attemptTimeout *= 2
 		}
-		if latest.Reason == ReasonOverloaded && !isRevocation && !c.waitForOverloadRetry(ctx) || !wakeup.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+		if latest.Reason == ReasonOverloaded && !policy.waitAfterRefusal(ctx, isRevocation) || !sleepWithJitter(ctx, retryDelay) {
 			return failure.withContextError(ctx)
 		}
 		retryDelay = min(2*retryDelay, maxRetryDelay)
@@ -117,8 +129,16 @@ func (c *Client) runWithRetries(ctx context.Context, send func(context.Context, 
 	return newClosedError()
 }
 
-// waitForOverloadRetry reports whether a request that was refused as overloaded may be sent again.
-func (c *Client) waitForOverloadRetry(ctx context.Context) bool {
+// sleepWithJitter waits for between half of maxDelay and all of it. It returns false if ctx has ended.
+func sleepWithJitter(ctx context.Context, maxDelay time.Duration) bool {
+	return wakeup.Sleep(ctx, maxDelay/2+rand.N(maxDelay/2))
+}
+
+// waitForOverloadRetry is the retryPolicy.waitAfterRefusal of every request but a large batch.
+func (c *Client) waitForOverloadRetry(ctx context.Context, isRevocation bool) bool {
+	if isRevocation {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxOverloadWait)
 	defer cancel()
 	return c.overloadRetries.Wait(ctx) == nil

@@ -66,9 +66,9 @@ func isGatewayRefusal(failure *Error) bool {
 	return failure != nil && failure.Reason == ReasonOverloaded && !failure.isShardOverloaded
 }
 
-// runWrite is runWithRetries for operations. Revocations use a connection of their own, and are never throttled.
-func (c *Client) runWrite(ctx context.Context, operations []*tessalyv1.Operation, send func(context.Context, *attempt) error) *Error {
-	isRevocation, isRefused := areRevocations(operations), false
+// runWrite is runWithRetries for a write. Revocations use a connection of their own, and are never throttled.
+func (c *Client) runWrite(ctx context.Context, isRevocation bool, send func(context.Context, *attempt) error) *Error {
+	isRefused := false
 	return c.runWithRetries(ctx, func(ctx context.Context, connection *attempt) error {
 		if isRevocation {
 			connection.useRevocationConnection()
@@ -90,7 +90,7 @@ func (c *Client) runWrite(ctx context.Context, operations []*tessalyv1.Operation
 	})
 }
 
-func areRevocations(operations []*tessalyv1.Operation) bool {
+func areRevocations(operations ...*tessalyv1.Operation) bool {
 	for _, operation := range operations {
 		switch operation.GetKind().(type) {
 		case *tessalyv1.Operation_RevokeToken, *tessalyv1.Operation_RevokeAccount, *tessalyv1.Operation_RevokeAccountTokens,

@@ -80,7 +80,7 @@ func (c *Client) commitOperation(
 	ctx context.Context, identity writeIdentity, operation *tessalyv1.Operation, state *writeState,
 	send func(context.Context, *attempt) (*tessalyv1.WriteResult, error),
 ) (WriteResult, error) {
-	failure := c.runWrite(identity.pinAdminToken(ctx), []*tessalyv1.Operation{operation}, func(ctx context.Context, connection *attempt) error {
+	failure := c.runWrite(identity.pinAdminToken(ctx), areRevocations(operation), func(ctx context.Context, connection *attempt) error {
 		result, err := send(ctx, connection)
 		identity.mayHaveArrived = identity.mayHaveArrived || connection.mayHaveArrived()
 		if err != nil {
@@ -98,6 +98,7 @@ func (c *Client) commitOperation(
 // WriteBatch runs up to 10,000 independent operations, of at most 8 MiB in total. Those of one
 // account run in order. The batch is not atomic, so there is always one result per operation. The
 // error is nil if every operation committed, and otherwise that of the first one that did not.
+// While the cluster is behind, a large batch waits for the client's earlier ones, or fails unsent with ReasonOverloaded.
 func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options ...WriteOption) ([]BatchResult, error) {
 	results := make([]BatchResult, len(operations))
 	failAll := func(failure error) ([]BatchResult, error) {
@@ -106,6 +107,14 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		}
 		return results, failure
 	}
+	limiter, cost := c.batchLimits.classifyBatch(operations)
+	turn, failure := c.waitForBatchTurn(ctx, limiter, cost)
+	if failure != nil && getSuppliedRequestID(options) != "" {
+		return failAll(c.reportUnsentWrite(options, operations, failure))
+	} else if failure != nil {
+		return failAll(failure)
+	}
+	defer turn.share.Release()
 	filled, err := c.fillLifetimes(ctx, operations)
 	if err != nil {
 		return failAll(c.reportUnsentWrite(options, operations, err))
@@ -132,7 +141,7 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 	if err := registry.ValidateBatch(request); err != nil {
 		return failAll(convertError(err))
 	}
-	failure = c.runWrite(identity.pinAdminToken(ctx), request.Operations, func(ctx context.Context, connection *attempt) error {
+	failure = c.runBatch(identity.pinAdminToken(ctx), turn, areRevocations(request.Operations...), func(ctx context.Context, connection *attempt) error {
 		err := sendBatch(ctx, connection, request, states)
 		identity.mayHaveArrived = identity.mayHaveArrived || connection.mayHaveArrived()
 		return err

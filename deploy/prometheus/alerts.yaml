@@ -50,7 +50,7 @@ groups:
       - alert: TessalyWritesRefused
         expr: >-
           sum by (instance) (rate(tessaly_store_write_refusals_total{priority=~"revocation|write"}[2m])) > 0
-          or sum by (instance) (rate(tessaly_gateway_refused_requests_total{class="shard_backlog"}[2m])) > 0
+          or sum by (instance) (rate(tessaly_gateway_refused_requests_total{class=~"shard_backlog|batches"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -58,11 +58,12 @@ string, or a JSON object or array, whose text is stored as it stands in the line
 
 The import is not atomic. It stops at the first error and names the line; accounts that were created
 stay, and after a rejection they can include those of later lines. Repeat it with --skip-existing to
-continue.`,
+continue. The default timeout is 2m for each batch.`,
 		Example: `  tessaly account import accounts.jsonl
   echo '{"name": "payments/prod/ledger", "scopes": ["ledger:read"]}' | tessaly account import -`,
 		Args: requireArgument("FILE"),
 		RunE: func(command *cobra.Command, args []string) error {
+			app.useImportTimeout(command)
 			input, err := app.openInput(args[0])
 			if err != nil {
 				return err

@@ -20,7 +20,7 @@ import (
 
 const (
 	// The records of a batch double while it takes under half of targetBatchDuration, and halve when it takes longer than
-	// that. The client abandons and repeats an attempt after 2 s, which would add load to a cluster that is already slow.
+	// that, so that a slow cluster answers each well before the client abandons the attempt.
 	minTokenBatchCount  = 125
 	maxTokenBatchCount  = 4000
 	targetBatchDuration = 600 * time.Millisecond
@@ -29,6 +29,12 @@ const (
 	// maxListedProblems bounds the bad records that a command lists.
 	maxListedProblems = 100
 )
+
+func (a *application) useImportTimeout(command *cobra.Command) {
+	if !command.Flags().Changed("timeout") {
+		a.timeout = defaultImportTimeout
+	}
+}
 
 // problemOutput is a record of a file that a command could not apply.
 type problemOutput struct {
@@ -102,9 +108,7 @@ The default timeout is 2m for each batch.`,
 			if importer.concurrency < 1 {
 				return newUsageError("--concurrency=%d, expected at least 1", importer.concurrency)
 			}
-			if !command.Flags().Changed("timeout") {
-				app.timeout = defaultImportTimeout
-			}
+			app.useImportTimeout(command)
 			input, err := app.openInput(args[0])
 			if err != nil {
 				return err

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,7 +15,10 @@ type Priority int
 // The priorities.
 const (
 	PriorityRevocation Priority = iota
+	// The parts of a batch follow the small requests of their kind, which so never wait for more than one proposal.
+	PriorityRevocationBatch
 	PriorityWrite
+	PriorityBatch
 	// PriorityBackground is for the sweep, restores and imports.
 	PriorityBackground
 
@@ -23,8 +27,10 @@ const (
 
 // String returns the priority's metric label.
 func (p Priority) String() string {
-	return [priorityCount]string{"revocation", "write", "background"}[p]
+	return [priorityCount]string{"revocation", "revocation", "write", "write", "background"}[p]
 }
+
+func (p Priority) isBatch() bool { return p == PriorityRevocationBatch || p == PriorityBatch }
 
 const (
 	// Each priority of a shard has its own queue, of which one principal may take this much, and all of them twice that.
@@ -32,15 +38,18 @@ const (
 	maxQueueBytes  = 32 << 20
 	// taskOverheadBytes is the approximate memory of a waiting call apart from its payload.
 	taskOverheadBytes = 8 << 10
+	// maxBatchWait bounds the queue of batches from any number of gateways, each of which aims at a lower latency. It is below
+	// registry.AuthorizationLifetime, after which the gateway would repeat the call, and could no longer report a refusal.
+	maxBatchWait = 1400 * time.Millisecond
 )
 
-// Each priority is stopped by a lower total than the one before it, so that it cannot starve that one.
+// Each priority is stopped by a lower total than the more urgent ones, so that it cannot starve those.
 // A total may exceed its limit by one task.
 var (
 	// maxAdmittedBytes bounds the tasks that wait for evaluation or release, over all shards of a store.
-	maxAdmittedBytes = [priorityCount]int64{768 << 20, 512 << 20, 128 << 20}
+	maxAdmittedBytes = [priorityCount]int64{768 << 20, 640 << 20, 512 << 20, 384 << 20, 128 << 20}
 	// maxInFlightBytes bounds one shard's entries that are proposed but not applied.
-	maxInFlightBytes = [priorityCount]int{64 << 20, 32 << 20, 16 << 20}
+	maxInFlightBytes = [priorityCount]int{64 << 20, 48 << 20, 32 << 20, 32 << 20, 16 << 20}
 )
 
 // checkAdmittedBytes lets a principal take as much as it leaves to the others, so the largest is refused first.
@@ -55,6 +64,8 @@ func checkAdmittedBytes(priority Priority, totalBytes, ownBytes int64) error {
 // jobQueue holds the jobs of one shard and term that wait for evaluation.
 type jobQueue struct {
 	shard uint32
+	// isHeld has the priorities that pop skips. It belongs to the caller of pop.
+	isHeld [priorityCount]bool
 
 	mutex      sync.Mutex
 	jobs       [priorityCount][]*job
@@ -98,10 +109,31 @@ func (q *jobQueue) pushAdmitted(added *job) {
 	q.appendJob(added)
 }
 
-// appendJob requires q.mutex.
+// appendJob keeps the parts of batches in the order of their submissions, which then end one after the other instead of all
+// late. It requires q.mutex.
 func (q *jobQueue) appendJob(added *job) {
-	q.jobs[added.Priority] = append(q.jobs[added.Priority], added)
+	jobs := q.jobs[added.Priority]
+	index := len(jobs)
+	for added.Priority.isBatch() && index > 0 && jobs[index-1].submission.startTime > added.submission.startTime {
+		index--
+	}
+	q.jobs[added.Priority] = slices.Insert(jobs, index, added)
 	q.byteCounts[added.Priority] += added.ByteCount
+}
+
+// refuseLateBatches fails the refusable batches that have waited maxBatchWait for their first evaluation.
+func (q *jobQueue) refuseLateBatches(now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.jobs[PriorityBatch] = slices.DeleteFunc(q.jobs[PriorityBatch], func(queued *job) bool {
+		wait := now - queued.submission.startTime
+		if !queued.IsRefusable || wait < maxBatchWait {
+			return false
+		}
+		q.byteCounts[PriorityBatch] -= queued.ByteCount
+		queued.finish(status.Errorf(codes.ResourceExhausted, "shard=%d has earlier batches to commit: queue_wait=%s, expected less than %s", q.shard, wait, maxBatchWait))
+		return true
+	})
 }
 
 // getByteCounts returns the size of the queued jobs of each priority, with one more byte for each job.
@@ -114,18 +146,21 @@ func (q *jobQueue) getByteCounts() (byteCounts [priorityCount]int) {
 	return byteCounts
 }
 
-// pop removes the oldest job of the most urgent priority whose principal is not throttled. It returns nil if there
-// is none, if the job is larger than maxBytes, or if inFlightBytes has reached its priority's limit.
+// pop removes the oldest job of the most urgent priority that is neither held nor at its limit of inFlightBytes, and whose
+// principal is not throttled. It returns nil if there is none, or if the job is larger than maxBytes.
 func (q *jobQueue) pop(inFlightBytes, maxBytes int) *job {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for priority, jobs := range q.jobs {
+		if q.isHeld[priority] || inFlightBytes >= maxInFlightBytes[priority] {
+			continue
+		}
 		index := slices.IndexFunc(jobs, func(queued *job) bool { return !queued.submission.usage.isThrottled(queued.Priority) })
 		if index < 0 {
 			continue
 		}
 		next := jobs[index]
-		if inFlightBytes >= maxInFlightBytes[priority] || next.ByteCount > maxBytes {
+		if next.ByteCount > maxBytes {
 			return nil
 		}
 		copy(jobs[1:], jobs[:index])

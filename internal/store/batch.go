@@ -20,6 +20,8 @@ const (
 	// maxPartOperations bounds the operations of one entry, and so how long a batch keeps a shard's leader
 	// from a revocation. It is part of the stored format: a repeated request must split the same way.
 	maxPartOperations = 256
+	// minBatchOperations on one shard give a request the priority of a batch.
+	minBatchOperations = 16
 	// operationOverheadBytes is the approximate memory of a decoded operation and its result, apart from
 	// the encoded bytes.
 	operationOverheadBytes = 256
@@ -112,7 +114,22 @@ func (s *Store) buildWriteTasks(request *nodepb.WriteRequest) []Task {
 		guardProvisionalTask(&tasks[0])
 	}
 	s.pacing.paceLargeBatch(tasks, len(request.GetOperations()))
+	if priority != PriorityBackground && len(request.GetOperations()) >= minBatchOperations {
+		markAsBatch(tasks, request.GetFirstAttempt())
+	}
 	return tasks
+}
+
+// markAsBatch lowers the priority of a request's tasks. A batch of revocations is never refused for its wait.
+func markAsBatch(tasks []Task, isFirstAttempt bool) {
+	priority := PriorityBatch
+	if tasks[0].Priority == PriorityRevocation {
+		priority = PriorityRevocationBatch
+	}
+	for index := range tasks {
+		tasks[index].Priority = priority
+	}
+	tasks[0].IsRefusable = isFirstAttempt && priority == PriorityBatch
 }
 
 // selectPriority puts revocations first only for a principal that may revoke. No rate limit applies to

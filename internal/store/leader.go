@@ -68,6 +68,7 @@ type leader struct {
 	view            *statedb.View
 	appliedSequence uint64
 
+	applyLimit    applyLimit
 	index         indexAccount
 	sweeper       registry.Sweeper
 	sweepSchedule sweepSchedule
@@ -168,7 +169,7 @@ func (l *leader) run(ctx context.Context) {
 		_, appliedChanged = l.replica.applier.applied.watch()
 		proposal := l.evaluateQueuedJobs(targetProposalBytes)
 		l.proposeJobs(proposal)
-		if l.overlay.ByteCount() < maxInFlightBytes[PriorityBackground] {
+		if l.queue.getByteCounts() == [priorityCount]int{} && l.overlay.ByteCount() < maxInFlightBytes[PriorityBackground] {
 			appliedChanged = nil
 		}
 		needsFlush := isTick && l.proposeRoster() || proposal.takenCount > 0
@@ -192,7 +193,7 @@ func (l *leader) discardAppliedEntries() {
 		l.overlay.RemoveApplied(sequence)
 		l.appliedSequence = sequence
 	}
-	if l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
+	if !l.updateHolds() && l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
 		l.replica.recordServingTime()
 	}
 }
@@ -214,6 +215,7 @@ func (l *leader) evaluateQueuedJobs(targetBytes int) *pendingProposal {
 		}
 		proposal.jobs = append(proposal.jobs, next)
 	}
+	l.queue.refuseLateBatches(l.options.Clock.Monotonic())
 	return proposal
 }
 

@@ -71,14 +71,15 @@ func newRoundScheduler(multiplexer *transport.Multiplexer, host *multiraft.Host,
 // schedule has the leader's queued jobs proposed.
 func (s *roundScheduler) schedule(target *leader) {
 	byteCounts := target.queue.getByteCounts()
-	if byteCounts[PriorityBackground] > 0 || byteCounts[PriorityRevocation]+byteCounts[PriorityWrite] >= maxRoundQueueBytes {
+	revocationBytes := byteCounts[PriorityRevocation] + byteCounts[PriorityRevocationBatch]
+	if byteCounts[PriorityBackground] > 0 || revocationBytes+byteCounts[PriorityWrite]+byteCounts[PriorityBatch] >= maxRoundQueueBytes {
 		wakeup.Signal(target.handedOver)
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leaders[target], s.isOverlapped = struct{}{}, s.isOverlapped || s.unreleasedCount > 0
-	s.hasRevocation = s.hasRevocation || byteCounts[PriorityRevocation] > 0
+	s.hasRevocation = s.hasRevocation || revocationBytes > 0
 	s.startRoundIfDue()
 }
 

@@ -36,6 +36,8 @@ type Task struct {
 	// Pacer, unless nil, delays the task until PacedBytes are due. Its shard's other tasks pass it meanwhile.
 	Pacer      *pacing.Pacer
 	PacedBytes int
+	// IsRefusable is set for the first part of a batch whose refusal its caller would learn as such.
+	IsRefusable bool
 	// GatewayStore is nil unless the task is the only one of its submission.
 	GatewayStore *GatewayStore
 	// Evaluate is called at most once, and never concurrently with that of another task of the shard.
@@ -119,9 +121,10 @@ func (l *leader) queuePacedJob(added *job) {
 	added.Pacer.Schedule(added.PacedBytes, func() { l.queueJob(added) })
 }
 
-// queueSuccessors queues the next part of each proposed job. Those were admitted with their first part.
+// queueSuccessors records a proposal in l.applyLimit, and queues the next part of each proposed job. Those were admitted with their first part.
 func (l *leader) queueSuccessors(proposed []*job) {
 	for _, previous := range proposed {
+		l.applyLimit.proposedSequences[previous.Priority] = l.position.GetSequence()
 		if next := previous.next; next != nil && next.Pacer != nil {
 			l.queuePacedJob(next)
 		} else if next != nil {

@@ -73,9 +73,7 @@ func (c *writeCall) runStep() error {
 }
 
 func (c *writeCall) finish(results []*tessalyv1.WriteResult, err error) {
-	if c.reserved != nil {
-		c.reserved.Release()
-	}
+	c.releaseAdmission(err)
 	c.withholdReuseRejections(results)
 	c.done(results, c.reportSecrets(results, err))
 }

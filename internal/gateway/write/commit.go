@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/batchlimit"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
@@ -80,6 +81,8 @@ type writeSender struct {
 	// size is that of the request.
 	size     int
 	reserved *admit.Reservation
+	// batchShare is nil unless the request is a large batch.
+	batchShare *batchlimit.Share
 	// unresolvedSecrets is that field of nodepb.WriteRequest.
 	unresolvedSecrets []byte
 	// withdrawnAccounts collects withdrawn_account and earlier_withdrawal_time of the results of all sends.

@@ -42,7 +42,7 @@ func (w *sentWrite) forwardPart(ctx context.Context, part *writePart) {
 	s, writer := w.sender, w.sender.writer
 	var share backlogShare
 	if s.class == writer.admission.Writes {
-		share = backlogShare{byteCount: int64(s.size+admit.RequestOverhead) * int64(len(part.operations)) / int64(w.operationCount), isSingle: w.operationCount == 1}
+		share = backlogShare{byteCount: int64(s.size+admit.RequestOverhead) * int64(len(part.operations)) / int64(w.operationCount), isSingle: s.batchShare == nil}
 	}
 	if err := writer.admission.enterBacklog(part.shard, share); err != nil {
 		writer.metrics.refusedByBacklog.Inc()

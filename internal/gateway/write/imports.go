@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/batchlimit"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
@@ -29,13 +30,16 @@ func (r *Request) ImportTokens(ctx context.Context, request *tessalyv1.ImportTok
 		return nil, err
 	}
 	sender := &writeSender{Request: *r, class: writer.admission.Writes, size: request.SizeVT()}
-	var err error
+	err := sender.admitBatch(ctx, batchlimit.ImportStepCount*len(request.GetTokens()))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { sender.releaseAdmission(err) }()
 	if sender.reserved, err = writer.admission.Admit(ctx, sender.class, principal, sender.size); err != nil {
 		return nil, err
 	}
-	defer sender.reserved.Release()
 	batch := importBatch{sender: sender, tokens: request.GetTokens()}
-	if err := batch.run(ctx, request.GetDryRun()); err != nil {
+	if err = batch.run(ctx, request.GetDryRun()); err != nil {
 		return nil, err
 	}
 	return &tessalyv1.ImportTokensResponse{Results: batch.results}, nil

@@ -17,6 +17,7 @@ type metrics struct {
 	limitedRevocations  prometheus.Counter
 	// refusedByBacklog is the series of refusedRequests for the writes to a slow shard.
 	refusedByBacklog prometheus.Counter
+	refusedBatches   prometheus.Counter
 }
 
 func newMetrics(options Options) *metrics {
@@ -33,6 +34,7 @@ func newMetrics(options Options) *metrics {
 			Namespace: "tessaly", Subsystem: "gateway", Name: "revocation_limit_refusals_total", Help: "Requests that a principal's revocation rate limit has refused.",
 		}),
 		refusedByBacklog: options.Admission.RefusedRequests.WithLabelValues("shard_backlog"),
+		refusedBatches:   options.Admission.RefusedRequests.WithLabelValues("batches"),
 	}
 	// A series that first appears with a burst of deletes would show Prometheus no increase.
 	kinds := new(tessalyv1.Operation).ProtoReflect().Descriptor().Fields()

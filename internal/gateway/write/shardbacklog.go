@@ -23,7 +23,7 @@ const (
 // using up the memory that the writes to all shards share. See journal/overload.md.
 type shardBacklog struct {
 	byteCount atomic.Int64
-	// singleCount and singles cover only writes of one operation. A batch can be slow without any queue.
+	// singleCount and singles cover the writes that batchLimits does not. A large batch can be slow without any queue.
 	singleCount atomic.Int64
 	singles     backlog.Limiter
 	// waiting includes the revocations.

@@ -65,6 +65,12 @@ func (a *admission) classifyWrite(principal *nodepb.Principal, operations []*tes
 }
 
 func (c *writeCall) admitRequest() (err error) {
+	// Only a unary call has several operations, and it may wait.
+	if len(c.operations) > 1 {
+		if err := c.admitBatch(c.ctx, c.countShardOperations()); err != nil {
+			return err
+		}
+	}
 	if c.mayWait {
 		c.reserved, err = c.writer.admission.Admit(c.ctx, c.class, c.principal, c.size)
 	} else {

@@ -71,6 +71,7 @@ type Writer struct {
 type admission struct {
 	*admit.Controller
 	largeRequests cpushare.Share
+	batches       batchLimits
 	// forwardedBytes is the part of Writes that waits for a shard.
 	forwardedBytes atomic.Int64
 }
@@ -89,6 +90,7 @@ func NewWriter(options Options) *Writer {
 		metrics: newMetrics(options), draining: make(chan struct{}),
 	}
 	w.revocations.writer = w
+	w.admission.batches.revocations.TargetLatency, w.admission.batches.writes.TargetLatency = targetBatchLatency, targetBatchLatency
 	w.shards.Store(new([]*shard))
 	return w
 }

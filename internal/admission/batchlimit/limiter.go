@@ -1,0 +1,198 @@
+// Package batchlimit bounds the batches in progress to the work that ends within a target latency.
+//
+// The size of a request does not show what its operations read and write, so the limit follows the measured latency. The excess
+// waits before it has cost anything, and is refused as a whole. journal/batch-admission.md has the measurements.
+package batchlimit
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// MinCost is the cost from which a request needs a Share. A smaller one is limited like a single write.
+	MinCost = 32
+	// ImportStepCount is the operations that the shards evaluate for one imported token.
+	ImportStepCount = 3
+	// bytesPerCost of a request take about as long as one operation.
+	bytesPerCost = 1 << 10
+
+	// The batches in progress may always have minLimit, or be minRunningCount, which overlaps the stages of the write path.
+	minLimit        = 10_000
+	minRunningCount = 2
+	// One result moves the limit at most a minSmoothingDivisor-th of the way to its estimate, which is at most maxGrowthFactor
+	// times the cost in progress.
+	minSmoothingDivisor = 2
+	maxGrowthFactor     = 3
+	// A batch stops counting after expiryFactor times the target latency, so that those of a stopped shard do not exclude the others.
+	expiryFactor = 4
+	// reviewInterval is the wait after which a batch is refused if it is too far from its turn. That also paces a caller which
+	// repeats a refused batch at once.
+	reviewInterval = time.Second
+)
+
+// ErrOverloaded reports a refused batch.
+var ErrOverloaded = errors.New("batches arrive faster than the shards commit them")
+
+// ComputeCost returns the cost of a request.
+func ComputeCost(operationCount, byteCount int) int { return operationCount + byteCount/bytesPerCost }
+
+// Limiter admits the oldest batch of the owner that has the least in progress. TargetLatency must be set before its first use.
+// It is safe for concurrent use.
+type Limiter struct {
+	TargetLatency time.Duration
+
+	mutex                     sync.Mutex
+	limit                     float64
+	runningCost, runningCount int
+	// owners has those with a running or waiting batch.
+	owners map[string]*owner
+}
+
+type owner struct {
+	name        string
+	runningCost int
+	// waiters holds a *Share for each waiting batch, oldest first.
+	waiters list.List
+}
+
+// Share is one batch's part of the limit.
+type Share struct {
+	limiter     *Limiter
+	owner       *owner
+	cost        int
+	arrivalTime time.Time
+	// admitted is closed once the remaining fields are set.
+	admitted  chan struct{}
+	startTime time.Time
+	// startCost is the cost in progress at startTime, including this batch.
+	startCost int
+	// expiry is nil once the batch no longer counts.
+	expiry *time.Timer
+}
+
+// Acquire waits up to maxWait for the batch's turn. It fails with ErrOverloaded, also if ctx ends first. Below MinCost it returns
+// nil at once, which is a valid Share.
+func (l *Limiter) Acquire(ctx context.Context, ownerName string, cost int, maxWait time.Duration) (*Share, error) {
+	if cost < MinCost {
+		return nil, nil
+	}
+	share := &Share{limiter: l, cost: cost, arrivalTime: time.Now(), admitted: make(chan struct{})}
+	queued := l.enqueue(ownerName, share)
+	for remainingWait := maxWait; ; {
+		select {
+		case <-share.admitted:
+			return share, nil
+		case <-ctx.Done():
+			remainingWait = 0
+		case <-time.After(min(remainingWait, reviewInterval)):
+			remainingWait = maxWait - time.Since(share.arrivalTime)
+		}
+		if l.removeIfLate(queued, share, remainingWait) {
+			return nil, ErrOverloaded
+		}
+	}
+}
+
+func (l *Limiter) enqueue(ownerName string, share *Share) *list.Element {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if share.owner = l.owners[ownerName]; share.owner == nil {
+		if l.owners == nil {
+			l.owners = make(map[string]*owner)
+		}
+		share.owner = &owner{name: ownerName}
+		l.owners[ownerName] = share.owner
+	}
+	defer l.admitWaiters()
+	return share.owner.waiters.PushBack(share)
+}
+
+// removeIfLate reports whether it has removed a waiting batch, because its owner's earlier ones take more than remainingWait.
+func (l *Limiter) removeIfLate(queued *list.Element, share *Share, remainingWait time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !share.startTime.IsZero() {
+		return false
+	}
+	remainingCost := max(l.limit, minLimit) * float64(remainingWait) / float64(l.TargetLatency)
+	for earlier := queued.Prev(); earlier != nil && remainingCost > 0; earlier = earlier.Prev() {
+		remainingCost -= float64(earlier.Value.(*Share).cost)
+	}
+	if remainingCost > 0 {
+		return false
+	}
+	share.owner.waiters.Remove(queued)
+	l.removeIfIdle(share.owner)
+	return true
+}
+
+// admitWaiters requires l.mutex.
+func (l *Limiter) admitWaiters() {
+	for l.runningCount < minRunningCount || float64(l.runningCost) < max(l.limit, minLimit) {
+		next := l.selectOwner()
+		if next == nil {
+			return
+		}
+		share := next.waiters.Remove(next.waiters.Front()).(*Share)
+		l.runningCost, l.runningCount, next.runningCost = l.runningCost+share.cost, l.runningCount+1, next.runningCost+share.cost
+		share.startTime, share.startCost = time.Now(), l.runningCost
+		share.expiry = time.AfterFunc(expiryFactor*l.TargetLatency, share.Release)
+		close(share.admitted)
+	}
+}
+
+// selectOwner returns nil if no batch waits. It requires l.mutex.
+func (l *Limiter) selectOwner() (selected *owner) {
+	getArrivalTime := func(waiting *owner) time.Time { return waiting.waiters.Front().Value.(*Share).arrivalTime }
+	for _, candidate := range l.owners {
+		if candidate.waiters.Len() > 0 && (selected == nil || candidate.runningCost < selected.runningCost ||
+			candidate.runningCost == selected.runningCost && getArrivalTime(candidate).Before(getArrivalTime(selected))) {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+// removeIfIdle requires l.mutex.
+func (l *Limiter) removeIfIdle(checked *owner) {
+	if checked.runningCost == 0 && checked.waiters.Len() == 0 {
+		delete(l.owners, checked.name)
+	}
+}
+
+// RecordLatency adapts the limit to the time that the batch has taken. It precedes Release, unless the batch was rejected early.
+func (s *Share) RecordLatency() {
+	if s == nil {
+		return
+	}
+	l := s.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// By Little's law, the throughput is the cost in progress divided by the latency.
+	meanCost := float64(s.startCost+max(l.runningCost, s.cost)) / 2
+	estimate := meanCost * min(float64(l.TargetLatency)/float64(max(time.Since(s.startTime), 1)), maxGrowthFactor)
+	l.limit = max(l.limit, minLimit)
+	l.limit += (estimate - l.limit) * min(minSmoothingDivisor*float64(s.cost)/meanCost, 1) / minSmoothingDivisor
+}
+
+// Release ends the batch. Further calls do nothing.
+func (s *Share) Release() {
+	if s == nil {
+		return
+	}
+	l := s.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.expiry == nil {
+		return
+	}
+	s.expiry.Stop()
+	s.expiry = nil
+	l.runningCost, l.runningCount, s.owner.runningCost = l.runningCost-s.cost, l.runningCount-1, s.owner.runningCost-s.cost
+	l.removeIfIdle(s.owner)
+	l.admitWaiters()
+}

@@ -1,0 +1,144 @@
+package batchlimit
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testTargetLatency = time.Second
+	testMaxWait       = 3 * time.Second
+)
+
+// serialServer runs one batch at a time, in order, and answers after a further fixed delay.
+type serialServer struct {
+	mutex    sync.Mutex
+	idleTime time.Time
+}
+
+func (s *serialServer) runBatch(duration time.Duration) {
+	const replyDelay = 100 * time.Millisecond
+	s.mutex.Lock()
+	s.idleTime = time.Now().Add(max(time.Until(s.idleTime), 0) + duration)
+	wait := time.Until(s.idleTime) + replyDelay
+	s.mutex.Unlock()
+	time.Sleep(wait)
+}
+
+func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testing.T) {
+	const callerCount, settleTime, duration = 200, 10 * time.Second, 30 * time.Second
+	for _, test := range []struct {
+		cost        int
+		serviceTime time.Duration
+	}{{10_000, 25 * time.Millisecond}, {10_000, 250 * time.Millisecond}, {5000, 500 * time.Millisecond}, {500, 25 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter, startTime := &Limiter{TargetLatency: testTargetLatency}, time.Now()
+			var server serialServer
+			var callers sync.WaitGroup
+			var mutex sync.Mutex
+			var maxLatency time.Duration
+			committedCount, refusedCount := 0, 0
+			for range callerCount {
+				callers.Go(func() {
+					for time.Since(startTime) < duration {
+						share, err := limiter.Acquire(t.Context(), "", test.cost, testMaxWait)
+						admissionTime := time.Now()
+						if err == nil {
+							server.runBatch(test.serviceTime)
+							share.RecordLatency()
+							share.Release()
+						}
+						mutex.Lock()
+						if elapsed := time.Since(startTime); err != nil {
+							refusedCount++
+						} else if elapsed >= settleTime && elapsed < duration {
+							committedCount, maxLatency = committedCount+1, max(maxLatency, time.Since(admissionTime))
+						}
+						mutex.Unlock()
+					}
+				})
+			}
+			callers.Wait()
+			assert.GreaterOrEqual(t, committedCount, int((duration-settleTime)/test.serviceTime)-1, "%+v", test)
+			assert.LessOrEqual(t, maxLatency, 3*testTargetLatency/2, "%+v", test)
+			assert.Positive(t, refusedCount, "%+v", test)
+			assert.Empty(t, limiter.owners)
+		})
+	}
+}
+
+// fillLimiter returns the running shares of an owner.
+func fillLimiter(t *testing.T, limiter *Limiter) (shares []*Share) {
+	for range minRunningCount {
+		share, err := limiter.Acquire(t.Context(), "bulk", minLimit, testMaxWait)
+		require.NoError(t, err)
+		shares = append(shares, share)
+	}
+	return shares
+}
+
+func TestOwnerWithTheLeastInProgressIsAdmittedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, admitted := &Limiter{TargetLatency: testTargetLatency}, make(chan string, 2)
+		running := fillLimiter(t, limiter)
+		for _, name := range []string{"bulk", "other"} {
+			go func() {
+				_, err := limiter.Acquire(t.Context(), name, minLimit, testMaxWait)
+				assert.NoError(t, err)
+				admitted <- name
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		for index, expected := range []string{"other", "bulk"} {
+			running[index].Release()
+			require.Equal(t, expected, <-admitted)
+		}
+	})
+}
+
+func TestBatchThatIsFarFromItsTurnIsRefusedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 5
+		limiter, startTime, waits := &Limiter{TargetLatency: testTargetLatency}, time.Now(), make(chan time.Duration)
+		fillLimiter(t, limiter)
+		for range waiterCount {
+			go func() {
+				_, err := limiter.Acquire(t.Context(), "bulk", minLimit, testMaxWait)
+				assert.ErrorIs(t, err, ErrOverloaded)
+				waits <- time.Since(startTime)
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []time.Duration{reviewInterval, reviewInterval, reviewInterval, 2 * reviewInterval, testMaxWait} {
+			require.Equal(t, expected, <-waits)
+		}
+	})
+}
+
+func TestBatchesOfAStoppedShardExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, startTime := &Limiter{TargetLatency: testTargetLatency}, time.Now()
+		stopped := fillLimiter(t, limiter)
+		small, err := limiter.Acquire(t.Context(), "bulk", MinCost-1, 0)
+		require.NoError(t, err)
+		small.Release()
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err = limiter.Acquire(cancelled, "bulk", MinCost, time.Hour)
+		require.ErrorIs(t, err, ErrOverloaded)
+
+		share, err := limiter.Acquire(t.Context(), "bulk", minLimit, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, expiryFactor*testTargetLatency, time.Since(startTime))
+		for _, released := range append(stopped, share) {
+			released.Release()
+		}
+		require.Zero(t, limiter.runningCost)
+	})
+}

@@ -1,0 +1,55 @@
+# Admission of batches
+
+## Problem
+
+[An overload of batches](bug-batch-overload-collapses-goodput.md) timed out instead of being refused. The size of a request says little about its work:
+
+| Operation | Request | Work |
+|---|---|---|
+| Update or disable of an account | 30 bytes | Rewrites its scopes, up to 16 KiB |
+| Update or rotation of a token | 60 bytes | Rewrites its lists, up to 20 KiB. A rotation copies a document of up to 1 MiB. |
+| Delete or revocation | 60 bytes | Reads the account's scopes and the token's lists |
+| Revocation by SHA-256 | 70 bytes | A tombstone, a row on every shard, and a pass over the gateway's index |
+| Import | 100 bytes | Three steps, on two shards |
+
+## Options
+
+Only the chosen ones were built. The others were rejected by reasoning, and have no numbers.
+
+| Option | Verdict |
+|---|---|
+| Count operations in each shard's limit on a standing queue | Each shard would refuse on its own, after the gateway has prepared the batch. Nearly every batch would commit in part, and be sent again as a whole. |
+| A fixed limit on operations | The same 5,000 operations take 15 ms or 500 ms. |
+| A weight for each kind of operation | Only the leader knows the stored rows. Weights remain for the steps that the gateway itself adds. |
+| **A limit that follows the latency, before any work** | Chosen, in the gateway and in the Go client. |
+| **Oldest batch first, and a refusal at the leader** | Chosen as well, because any number of gateways may each have two batches in progress. |
+| Hold batches back by the applier's lag | A constant delay of the applier would stop them most of the time, although it keeps up. |
+| **Hold them back by unapplied bytes** | Chosen. Those are what the batches have written, whatever they asked for. |
+
+By Little's law, a batch that took *L* with *F* operations in progress shows a throughput of *F/L*. The limit moves toward that throughput times a
+target latency. The gateway's target is 750 ms, because a store's pacer delays a batch by up to 500 ms whatever the limit is.
+
+A refusal comes after a wait, and not on arrival. A caller that repeats at once would otherwise use up the CPU. For the same reason the Go client
+takes its turn before it generates the batch's tokens.
+
+The limit of the apply queue lets each shard keep one proposal of each priority in flight. So no flood of one priority starves another, and
+a leader is woken by its own applier. A leader that has held a priority for 2 s counts as [blocked](blocked-leaders.md).
+
+## Measurements
+
+Three nodes with `GOMAXPROCS=2` share five cores, with 12 shards and no vault. The callers have a sixth core and are a closed loop. Another process sends
+20 revocations, writes, reads and checks a second. Each row is one run of 13 to 23 s on a machine with a load average of 50 to 125, so the
+rates vary by half between runs. The counts do not depend on that.
+
+| Concurrent batches | Build | Confirmed operations/s | Confirmed, refused, unknown | Slowest revocation, ms | Failed reads, checks | New terms |
+|---|---|---|---|---|---|---|
+| 4 of 10,000 issuances | Before | 155,000 | 155, 0, 0 | 210 | 0, 0 | 0 |
+| | After | 258,000 | 258, 0, 0 | 135 | 0, 0 | 0 |
+| 200 of them | Before | 63,000 | 94, 0, 237 | 6,172 | 19, 0 | 8 |
+| | After | 239,000 | 359, 660, 0 | 325 | 0, 0 | 0 |
+| 16 of 5,000 disables with the longest scope lists | Before | 8,000 | 16, 0, 0 | 2,204 | 0, 0 | 1 |
+| | After | 10,000 | 20, 25, 0 | 296 | 0, 0 | 0 |
+| 200 of 10,000 revocations | Before | 215,000 | 258, 0, 98 | 3,850 | 0, 12 | 8 |
+| | After | 412,000 | 535, 0, 0 | 793 | 0, 0 | 0 |
+| 40 of 4,000 revocations by SHA-256 | Before | 0 | 0, 0, 40 | 1,848 | 0, 0 | 6 |
+| | After | 10,500 | 34, 289, 0 | 135 | 0, 0 | 0 |
