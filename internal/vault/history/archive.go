@@ -77,6 +77,8 @@ type Archive struct {
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter
+	// remoteReads has a value for each read of documents that is in flight to a remote object store.
+	remoteReads chan struct{}
 	// getNeededTime is the argument of KeepHistoryFrom, or nil.
 	getNeededTime func() time.Time
 	// missingPolicySources is the argument of SetMissingPolicySources.
@@ -103,7 +105,7 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{options: options, index: index, maintenanceLimiter: rate.NewLimiter(rate.Inf, maintenanceBurstBytes)}
+	archive := &Archive{options: options, index: index, maintenanceLimiter: rate.NewLimiter(rate.Inf, maintenanceBurstBytes), remoteReads: make(chan struct{}, maxRemoteReads)}
 	if options.MaintenanceRate > 0 {
 		archive.maintenanceLimiter = rate.NewLimiter(rate.Limit(options.MaintenanceRate), maintenanceBurstBytes)
 	}

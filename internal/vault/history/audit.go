@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 
@@ -35,7 +33,11 @@ type auditor struct {
 	shard   uint32
 	// state says which segments are needed.
 	state        *vaultpb.ShardState
-	checkSegment func(*vaultpb.Segment) error
+	checkSegment func(*vaultpb.Segment, contentFunc) error
+	// readsEverySegment says that checkSegment needs the content, so that a remote object store is read ahead.
+	readsEverySegment bool
+	// locks, if set, checks the objects of each intact manifest.
+	locks *lockAuditor
 	// recordProgress, if set, is called after each intact manifest and its segment.
 	recordProgress func(*signedManifest) error
 
@@ -47,55 +49,39 @@ type auditor struct {
 }
 
 // run checks the manifests in [first, last]. It fails only if storage is unavailable.
-func (a *auditor) run(ctx context.Context, first, last uint64) error {
+func (a *auditor) run(ctx context.Context, first, last uint64) (err error) {
 	a.imageSegments = map[uint64]uint32{}
+	if a.locks != nil {
+		defer func() { err = cmp.Or(err, a.locks.checks.Wait()) }()
+	}
 	previous, err := a.readPredecessor(ctx, first)
 	if err != nil {
 		return err
 	}
-	for number, read := range a.readManifests(ctx, first, last) {
-		object, manifest, err := a.options.formatManifestName(a.shard, number), read.manifest, read.err
+	for read, err := range a.readObjects(ctx, first, last) {
+		if err != nil {
+			return err
+		}
+		object, manifest, err := a.options.formatManifestName(a.shard, read.number), read.manifest, read.err
 		if err == nil && previous != nil && manifest.GetPreviousNumber() == previous.GetNumber() && !bytes.Equal(manifest.GetPreviousHash(), previous.computeHash()) {
 			err = fmt.Errorf("%w manifest=%d", errBrokenLink, previous.GetNumber())
 		}
 		if previous = manifest; err == nil && isSegmentNeeded(a.state, manifest.GetSegment()) {
-			object, err = locateSegmentObject(manifest.GetSegment()).Name, a.addSegment(manifest.GetSegment())
+			object, err = locateSegmentObject(manifest.GetSegment()).Name, a.addSegment(manifest.GetSegment(), read.readContent)
+		}
+		if err == nil && a.locks != nil {
+			a.locks.startCheck(ctx, a.options.locateManifestObject(a.shard, read.number), manifest)
 		}
 		if err == nil && a.recordProgress != nil {
 			err = a.recordProgress(manifest)
 		}
 		if isDamage(err) {
-			a.damage = append(a.damage, Damage{Manifest: number, Object: object, Err: err})
+			a.damage = append(a.damage, Damage{Manifest: read.number, Object: object, Err: err})
 		} else if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
-}
-
-type manifestRead struct {
-	manifest *signedManifest
-	err      error
-}
-
-// readManifests yields the manifests in [first, last] that are not lost, until ctx ends. It reads several at once.
-func (a *auditor) readManifests(ctx context.Context, first, last uint64) iter.Seq2[uint64, manifestRead] {
-	return func(yield func(uint64, manifestRead) bool) {
-		for ; first <= last; first += maxPassBatchSize {
-			reads := make([]manifestRead, min(maxPassBatchSize, last+1-first))
-			_ = visitInParallel(reads, func(index int, _ manifestRead) error {
-				if number := first + uint64(index); !isManifestLost(a.state, number) {
-					reads[index].manifest, reads[index].err = a.options.readManifest(ctx, a.shard, number)
-				}
-				return nil
-			})
-			for index, read := range reads {
-				if number := first + uint64(index); ctx.Err() != nil || !isManifestLost(a.state, number) && !yield(number, read) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // readPredecessor returns the manifest before number, or nil if that has expired or is damaged.
@@ -110,8 +96,8 @@ func (a *auditor) readPredecessor(ctx context.Context, number uint64) (*signedMa
 	return manifest, err
 }
 
-func (a *auditor) addSegment(descriptor *vaultpb.Segment) error {
-	if err := a.checkSegment(descriptor); err != nil {
+func (a *auditor) addSegment(descriptor *vaultpb.Segment, readContent contentFunc) error {
+	if err := a.checkSegment(descriptor, readContent); err != nil {
 		return err
 	}
 	a.segmentCount, a.segmentBytes = a.segmentCount+1, a.segmentBytes+descriptor.GetSize()
@@ -187,7 +173,7 @@ func (v *verifier) recordDamage(ctx context.Context, audit *auditor) error {
 // recordPartialAudit records the damage that a run over some manifests found. To derive what remains, it reads every
 // manifest through last, and takes the other segments to be intact.
 func (v *verifier) recordPartialAudit(ctx context.Context, partial *auditor, last uint64) error {
-	whole := &auditor{options: v.options, shard: v.number, state: partial.state, checkSegment: func(descriptor *vaultpb.Segment) error {
+	whole := &auditor{options: v.options, shard: v.number, state: partial.state, checkSegment: func(descriptor *vaultpb.Segment, _ contentFunc) error {
 		name := locateSegmentObject(descriptor).Name
 		if index := slices.IndexFunc(partial.damage, func(damage Damage) bool { return damage.Object == name }); index >= 0 {
 			return partial.damage[index].Err
@@ -231,20 +217,14 @@ func isSegmentNeeded(state *vaultpb.ShardState, descriptor *vaultpb.Segment) boo
 	return descriptor.GetLast().GetSequence() > getExpiryBoundary(state).GetSequence()
 }
 
-func readVerifiedSegment(ctx context.Context, store objectstore.Store, descriptor *vaultpb.Segment) ([]byte, error) {
-	content, err := readObject(ctx, store, locateSegmentObject(descriptor))
-	if err != nil {
-		return nil, err
-	}
-	if hash := sha256.Sum256(content); !bytes.Equal(hash[:], descriptor.GetSha256()) {
-		return nil, fmt.Errorf("%w: segment has size=%d sha256=%x, expected %d and %x", segment.ErrCorrupt, len(content), hash, descriptor.GetSize(), descriptor.GetSha256())
-	}
-	return content, nil
-}
-
 // scanSegment checks a stored segment's hash, encryption and entry chain, and visits its frames.
 func (o *Options) scanSegment(ctx context.Context, descriptor *vaultpb.Segment, visit func(decodedFrame) error) error {
-	content, err := readVerifiedSegment(ctx, o.Store, descriptor)
+	return o.scanContent(ctx, descriptor, o.newContentFunc(ctx, descriptor), visit)
+}
+
+// scanContent is scanSegment for a segment that may have been read already.
+func (o *Options) scanContent(ctx context.Context, descriptor *vaultpb.Segment, readContent contentFunc, visit func(decodedFrame) error) error {
+	content, err := readContent()
 	if err != nil {
 		return err
 	}

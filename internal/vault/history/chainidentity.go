@@ -75,7 +75,7 @@ func (v *verifier) checkIndexedManifest(ctx context.Context, number uint64, hash
 	}
 	// An earlier release recorded no hash, and may have skipped any of the manifests.
 	state, _ := v.chain.getCommitted()
-	audit := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+	audit := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment, _ contentFunc) error {
 		return v.checkSegmentIsIndexed(ctx, descriptor)
 	}}
 	if err := audit.run(ctx, state.GetFirstManifest(), number); err != nil || len(audit.damage) == 0 {

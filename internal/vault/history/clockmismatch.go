@@ -156,7 +156,7 @@ func (s *Shard) AdoptClockMismatch(ctx context.Context, mismatch *vaultpb.ClockM
 }
 
 func (r *Reader) readEntryTimes(ctx context.Context, sequence uint64) (commitTime, receiptTime int64, err error) {
-	indexed, frame, err := r.readFrame(ctx, sequence)
+	indexed, frame, err := r.readFrame(ctx, sequence, r.segments.readFrame)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -127,9 +127,17 @@ func (r *Reader) scanRangeActivity(ctx context.Context, state *vaultpb.ShardStat
 	return errors.Join(iterator.Error(), ctx.Err())
 }
 
-// ReadEntries returns at least one consecutive encoded entry from firstSequence on, or ErrNotCovered.
+// readFrameFunc returns the frame at an offset of a segment.
+type readFrameFunc func(ctx context.Context, segmentID uint64, offset uint32) (segment.Frame, error)
+
+// ReadEntries returns at least one consecutive encoded entry from firstSequence on, or ErrNotCovered. An EntryCursor is
+// faster for many calls.
 func (r *Reader) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byte, error) {
-	indexed, frame, err := r.readFrame(ctx, firstSequence)
+	return r.readEntries(ctx, firstSequence, r.segments.readFrame)
+}
+
+func (r *Reader) readEntries(ctx context.Context, firstSequence uint64, readFrame readFrameFunc) ([][]byte, error) {
+	indexed, frame, err := r.readFrame(ctx, firstSequence, readFrame)
 	if err != nil {
 		return nil, err
 	}
@@ -141,18 +149,20 @@ func (r *Reader) ReadEntries(ctx context.Context, firstSequence uint64) ([][]byt
 }
 
 // readFrame returns the frame that has the entry at sequence, or ErrNotCovered.
-func (r *Reader) readFrame(ctx context.Context, sequence uint64) (indexed indexedFrame, frame segment.Frame, err error) {
-	if extent := findExtent(r.GetState(), sequence); extent == nil || sequence == extent.GetAfter().GetSequence() {
+func (r *Reader) readFrame(ctx context.Context, sequence uint64, readFrame readFrameFunc) (indexed indexedFrame, frame segment.Frame, err error) {
+	if !hasEntry(r.GetState(), sequence) {
 		return indexed, frame, fmt.Errorf("%w: shard=%d sequence=%d", ErrNotCovered, r.number, sequence)
 	}
 	if indexed, err = r.findFrame(ctx, sequence); err != nil {
 		return indexed, frame, err
 	}
-	reader, err := r.segments.getReader(ctx, indexed.segmentID)
-	if err == nil {
-		frame, err = reader.ReadFrame(ctx, indexed.offset)
-	}
+	frame, err = readFrame(ctx, indexed.segmentID, indexed.offset)
 	return indexed, frame, r.segments.reportReadError(ctx, indexed.segmentID, err)
+}
+
+func hasEntry(state *vaultpb.ShardState, sequence uint64) bool {
+	extent := findExtent(state, sequence)
+	return extent != nil && sequence != extent.GetAfter().GetSequence()
 }
 
 // ReadPosition returns the position at an archived sequence, or ErrNotCovered.

@@ -23,9 +23,16 @@ func (r *Reader) ReadUnorderedRows(ctx context.Context, sequence uint64) RowBatc
 		return r.ReadAllRows(ctx, sequence)
 	}
 	return NewScan(func(emit func([]*logentry.Row) error) error {
+		frames := &frameReader{shard: r, findNext: func(_ context.Context, previous *vaultpb.Segment) *vaultpb.Segment {
+			index := slices.IndexFunc(descriptors, func(other *vaultpb.Segment) bool { return other.GetHeader().GetId() == previous.GetHeader().GetId() })
+			if index+1 == len(descriptors) {
+				return nil
+			}
+			return descriptors[index+1]
+		}}
 		for _, descriptor := range descriptors {
 			for offset := uint32(0); offset < descriptor.GetEndOffset(); {
-				rows, endOffset, err := r.readImageFrame(ctx, descriptor.GetHeader().GetId(), offset)
+				rows, endOffset, err := frames.readImageRows(ctx, descriptor.GetHeader().GetId(), offset)
 				if err != nil {
 					return fmt.Errorf("read image: shard=%d sequence=%d: %w", r.number, sequence, r.segments.reportReadError(ctx, descriptor.GetHeader().GetId(), err))
 				}
@@ -68,12 +75,8 @@ func (r *Reader) listImageSegments(ctx context.Context, image *vaultpb.Image) (d
 	}))
 }
 
-func (r *Reader) readImageFrame(ctx context.Context, segmentID uint64, offset uint32) (rows []*logentry.Row, endOffset uint32, err error) {
-	reader, err := r.segments.getReader(ctx, segmentID)
-	if err != nil {
-		return nil, 0, err
-	}
-	frame, err := reader.ReadFrame(ctx, offset)
+func (f *frameReader) readImageRows(ctx context.Context, segmentID uint64, offset uint32) (rows []*logentry.Row, endOffset uint32, err error) {
+	frame, err := f.readFrame(ctx, segmentID, offset)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -97,7 +97,7 @@ func (v *verifier) buildFile(ctx context.Context, manifests manifestRange, repla
 	state, last := v.chain.getCommitted()
 	builder := newIntervalBuilder(v.shardContext, state, manifests)
 	audit := &auditor{options: v.options, shard: v.number, state: state}
-	audit.checkSegment = func(descriptor *vaultpb.Segment) error { return builder.addSegment(ctx, descriptor) }
+	audit.checkSegment = func(descriptor *vaultpb.Segment, _ contentFunc) error { return builder.addSegment(ctx, descriptor) }
 	audit.recordProgress = func(manifest *signedManifest) error {
 		if builder.addManifest(manifest); replaced != nil || builder.records.GetSize() < maxIndexFileRecordBytes {
 			return nil

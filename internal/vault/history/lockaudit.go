@@ -1,9 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/retention"
@@ -16,9 +20,16 @@ type lockAuditor struct {
 	store objectstore.Store
 	state *vaultpb.ShardState
 	now   time.Time
-	// repairsLocks also locks each object that it counts.
-	repairsLocks  bool
-	unlockedCount int64
+	// chain is nil for an audit that writes nothing. Otherwise each counted object is locked, and each object gets the shard's legal hold.
+	chain         *manifestChain
+	unlockedCount atomic.Int64
+	// checks has the calls of startCheck.
+	checks errgroup.Group
+}
+
+// startCheck runs checkManifest in the background, because each check takes a round trip.
+func (a *lockAuditor) startCheck(ctx context.Context, object objectstore.Object, manifest *signedManifest) {
+	a.checks.Go(func() error { return a.checkManifest(ctx, object, manifest) })
 }
 
 // checkManifest checks a manifest's own object and its segment.
@@ -34,28 +45,48 @@ func (a *lockAuditor) checkObject(ctx context.Context, object objectstore.Object
 	created, duration := time.Unix(0, createTime), time.Duration(a.state.GetRetention())
 	err := a.store.CheckLock(ctx, object, time.Unix(0, max(created.Add(duration).UnixNano(), a.now.UnixNano())))
 	if errors.Is(err, objectstore.ErrUnlocked) {
-		if a.unlockedCount, err = a.unlockedCount+1, nil; a.repairsLocks {
+		a.unlockedCount.Add(1)
+		if err = nil; a.chain != nil {
 			err = a.store.ExtendLock(ctx, object, retention.ComputeLockTime(created, a.now, duration))
 		}
+	}
+	if err == nil && a.chain != nil {
+		err = a.repairHold(ctx, object)
 	}
 	return ignoreDamage(err)
 }
 
-// checkFiles checks the selected index files.
-func (a *lockAuditor) checkFiles(ctx context.Context, files []*intervalFile, isSelected func(*intervalFile) bool) (err error) {
-	for _, file := range files {
-		if err == nil && isSelected(file) {
-			err = a.checkObject(ctx, file.Object, file.Interval.GetCreateTime())
-		}
+// repairHold covers an object that has been replaced since ApplyLegalHolds visited it.
+func (a *lockAuditor) repairHold(ctx context.Context, object objectstore.Object) error {
+	// Only the holds of a signed range are ever removed.
+	isHeld := func() bool {
+		state := a.chain.getState()
+		return len(state.GetLegalHolds()) > 0 && state.GetFirstHeldManifest() != 0
+	}
+	if !isHeld() {
+		return nil
+	}
+	err := a.store.SetLegalHold(ctx, object, true)
+	if !isHeld() {
+		// The pass that removes the holds may be past this object.
+		return cmp.Or(a.store.SetLegalHold(context.WithoutCancel(ctx), object, false), err)
 	}
 	return err
 }
 
-// checkLocks makes audit check the locks of each intact manifest and its segment.
-func (a *auditor) checkLocks(ctx context.Context, now time.Time, repairsLocks bool) *lockAuditor {
-	locks := &lockAuditor{store: a.options.Store, state: a.state, now: now, repairsLocks: repairsLocks}
-	a.recordProgress = func(manifest *signedManifest) error {
-		return locks.checkManifest(ctx, a.options.locateManifestObject(a.shard, manifest.GetNumber()), manifest)
-	}
-	return locks
+// checkFiles checks the selected index files.
+func (a *lockAuditor) checkFiles(ctx context.Context, files []*intervalFile, isSelected func(*intervalFile) bool) error {
+	return visitInParallel(files, func(_ int, file *intervalFile) error {
+		if !isSelected(file) {
+			return nil
+		}
+		return a.checkObject(ctx, file.Object, file.Interval.GetCreateTime())
+	})
+}
+
+// checkLocks makes audit check the locks of each intact manifest and its segment. chain is that of lockAuditor.
+func (a *auditor) checkLocks(ctx context.Context, now time.Time, chain *manifestChain) *lockAuditor {
+	a.locks = &lockAuditor{store: a.options.Store, state: a.state, now: now, chain: chain}
+	a.locks.checks.SetLimit(maxAuditedSegments)
+	return a.locks
 }

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -57,4 +58,23 @@ func TestEveryObjectThatLacksItsLockGetsOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVerificationGivesReplacedObjectsTheLegalHold(t *testing.T) {
+	store := &protectingStore{isProtected: map[string]bool{}, allowedCount: math.MaxInt}
+	f := newFixture(t, 1, func(options *history.Options) { store.Store, options.Store = options.Store, store })
+	f.write(3)
+	require.NoError(t, f.shard.AddLegalHold(t.Context(), "case"))
+	require.NoError(t, f.shard.ApplyLegalHolds(t.Context()))
+	name := strings.TrimPrefix(f.listFiles("segments")[0], "/objects/")
+	require.True(t, store.isProtected[name])
+
+	store.isProtected[name] = false
+	f.requireIntact()
+	require.True(t, store.isProtected[name])
+
+	require.NoError(t, f.shard.ReleaseLegalHold(t.Context(), "case"))
+	require.NoError(t, f.shard.ApplyLegalHolds(t.Context()))
+	f.requireIntact()
+	require.NotContains(t, slices.Collect(maps.Values(store.isProtected)), true)
 }

@@ -218,7 +218,7 @@ func (s *Shard) relistSegment(ctx context.Context, descriptor *vaultpb.Segment) 
 			}
 		}
 	}
-	if err := s.segments.indexSegment(ctx, descriptor); err != nil {
+	if err := s.segments.indexSegment(ctx, descriptor, s.options.newContentFunc(ctx, descriptor)); err != nil {
 		return err
 	}
 	s.logger.Info("a lost segment is readable again", "first_sequence", after.GetSequence()+1, "last_sequence", last.GetSequence())

@@ -72,11 +72,12 @@ func (v *verifier) RecordReadDamage(ctx context.Context) error {
 	state, last := v.chain.getCommitted()
 	audit := v.newRepairingAuditor(ctx, state, new(int64))
 	checkSegment := audit.checkSegment
-	audit.checkSegment = func(descriptor *vaultpb.Segment) error {
+	audit.readsEverySegment = false
+	audit.checkSegment = func(descriptor *vaultpb.Segment, readContent contentFunc) error {
 		if reported[descriptor.GetHeader().GetId()] == nil {
 			return nil
 		}
-		return checkSegment(descriptor)
+		return checkSegment(descriptor, readContent)
 	}
 	err := audit.run(ctx, state.GetFirstManifest(), last)
 	if err == nil && len(audit.damage) > 0 {

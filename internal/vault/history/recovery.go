@@ -115,8 +115,8 @@ func (v *verifier) replayManifests(ctx context.Context) error {
 	// their file has become unusable.
 	next := max(min(indexed+1, last), state.GetFirstManifest())
 	ranges := append(v.segments.listUnfiledRanges(state.GetFirstManifest(), min(filed, next-1)), v.segments.listUnfiledRanges(next, last)...)
-	replay := &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
-		return v.segments.indexSegment(ctx, descriptor)
+	replay := &auditor{options: v.options, shard: v.number, state: state, readsEverySegment: true, checkSegment: func(descriptor *vaultpb.Segment, readContent contentFunc) error {
+		return v.segments.indexSegment(ctx, descriptor, readContent)
 	}}
 	replay.recordProgress = func(manifest *signedManifest) error {
 		v.options.reportProgress("rebuilding the index: shard=%d manifest=%d last_manifest=%d", v.number, manifest.GetNumber(), last)

@@ -128,6 +128,7 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 		return nil, err
 	}
 	var rows []requestRow
+	cursor := r.NewEntryCursor()
 	for byteCount := 0; len(ranges) > 0; {
 		unread := &ranges[0]
 		if unread.after >= unread.last {
@@ -135,7 +136,7 @@ func (r *Reader) readRecentRequests(ctx context.Context, sequence uint64, fallba
 			continue
 		}
 		watchdog.RecordProgress(ctx)
-		entries, err := r.ReadEntries(ctx, unread.after+1)
+		entries, err := cursor.ReadEntries(ctx, unread.after+1)
 		if isDamage(err) || errors.Is(err, ErrNotCovered) {
 			entries, err = r.replaceLostEntries(ctx, unread.after+1, fallbacks, lost)
 		}

@@ -47,7 +47,6 @@ func (s *segmentStore) getReader(ctx context.Context, segmentID uint64) (*segmen
 		return nil, err
 	}
 	reader, err := segment.NewReader(s.options.Keys, descriptor.GetHeader(), func(ctx context.Context, buffer []byte, offset int64) error {
-		s.archive.storageBytes.Add(int64(len(buffer)))
 		return s.readSegment(ctx, descriptor, buffer, offset)
 	})
 	if err != nil {
@@ -62,8 +61,17 @@ func (s *segmentStore) getReader(ctx context.Context, segmentID uint64) (*segmen
 	return reader, nil
 }
 
+func (s *segmentStore) readFrame(ctx context.Context, segmentID uint64, offset uint32) (segment.Frame, error) {
+	reader, err := s.getReader(ctx, segmentID)
+	if err != nil {
+		return segment.Frame{}, err
+	}
+	return reader.ReadFrame(ctx, offset)
+}
+
 // readSegment reads the staged file while descriptor, which may be outdated, describes an open segment.
 func (s *segmentStore) readSegment(ctx context.Context, descriptor *vaultpb.Segment, buffer []byte, offset int64) error {
+	s.archive.storageBytes.Add(int64(len(buffer)))
 	if id := descriptor.GetHeader().GetId(); descriptor.GetSize() == 0 {
 		err := directio.ReadFileAt(ctx, s.options.FS, s.formatSegmentPath(id, headSuffix), buffer, offset)
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -100,7 +108,7 @@ func (s *segmentStore) putDescriptor(descriptor *vaultpb.Segment) error {
 }
 
 // indexSegment verifies a stored segment against descriptor, and then indexes it.
-func (s *segmentStore) indexSegment(ctx context.Context, descriptor *vaultpb.Segment) error {
-	err := s.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error { return s.indexFrame(descriptor.GetHeader(), frame) })
+func (s *segmentStore) indexSegment(ctx context.Context, descriptor *vaultpb.Segment, readContent contentFunc) error {
+	err := s.options.scanContent(ctx, descriptor, readContent, func(frame decodedFrame) error { return s.indexFrame(descriptor.GetHeader(), frame) })
 	return errors.Join(err, s.putDescriptor(descriptor))
 }

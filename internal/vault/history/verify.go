@@ -65,12 +65,13 @@ func VerifyOffline(ctx context.Context, options Options) ([]Verification, error)
 		} else if err != nil {
 			return Verification{}, err
 		}
-		audit := &auditor{options: &options, shard: shards[index], state: tail.newest.GetState(), checkSegment: func(descriptor *vaultpb.Segment) error {
-			return options.scanSegment(ctx, descriptor, func(decodedFrame) error { return nil })
-		}}
-		locks := audit.checkLocks(ctx, time.Now(), false)
+		audit := &auditor{options: &options, shard: shards[index], state: tail.newest.GetState(), readsEverySegment: true}
+		audit.checkSegment = func(descriptor *vaultpb.Segment, readContent contentFunc) error {
+			return options.scanContent(ctx, descriptor, readContent, func(decodedFrame) error { return nil })
+		}
+		locks := audit.checkLocks(ctx, time.Now(), nil)
 		result, err := audit.verifyChain(ctx, tail.getLastNumber())
-		result.UnlockedObjectCount = locks.unlockedCount
+		result.UnlockedObjectCount = locks.unlockedCount.Load()
 		return result, err
 	})
 }
@@ -145,7 +146,7 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 	}
 	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
 	now, _ := v.chain.guard.Observe()
-	locks, selectAll := audit.checkLocks(ctx, now, true), func(*intervalFile) bool { return true }
+	locks, selectAll := audit.checkLocks(ctx, now, v.chain), func(*intervalFile) bool { return true }
 	result, err := audit.verifyChain(ctx, last)
 	if result.RepairedIndexRecords = repairedCount; err == nil && len(audit.damage) > 0 {
 		err = v.recordDamage(ctx, audit)
@@ -157,7 +158,7 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 	if err == nil {
 		err = locks.checkFiles(ctx, v.segments.listFiles(), selectAll)
 	}
-	result.UnlockedObjectCount = locks.unlockedCount
+	result.UnlockedObjectCount = locks.unlockedCount.Load()
 	return result, err
 }
 
@@ -181,7 +182,7 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 	var repairedCount int64
 	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
 	now, _ := v.chain.guard.Observe()
-	locks := audit.checkLocks(ctx, now, true)
+	locks := audit.checkLocks(ctx, now, v.chain)
 	if err = audit.run(ctx, first, first+count-1); err == nil && len(audit.damage) > 0 {
 		err = v.recordPartialAudit(ctx, audit, last)
 	}
@@ -194,8 +195,8 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 	if err == nil {
 		err = locks.checkFiles(ctx, v.segments.listFiles(), isSelected)
 	}
-	if locks.unlockedCount > 0 {
-		v.logger.Warn("locked objects whose lock was absent or too short", "object_count", locks.unlockedCount)
+	if count := locks.unlockedCount.Load(); count > 0 {
+		v.logger.Warn("locked objects whose lock was absent or too short", "object_count", count)
 	}
 	if repairedCount > 0 {
 		v.logger.Error("repaired index records", "record_count", repairedCount)
@@ -211,16 +212,16 @@ func (v *verifier) VerifyNext(ctx context.Context, fraction float64) error {
 // newRepairingAuditor returns an auditor that also rewrites wrong index records, and adds them to repairedCount.
 func (v *verifier) newRepairingAuditor(ctx context.Context, state *vaultpb.ShardState, repairedCount *int64) *auditor {
 	isFiled := v.segments.collectFiledSegments(state)
-	return &auditor{options: v.options, shard: v.number, state: state, checkSegment: func(descriptor *vaultpb.Segment) error {
+	return &auditor{options: v.options, shard: v.number, state: state, readsEverySegment: true, checkSegment: func(descriptor *vaultpb.Segment, readContent contentFunc) error {
 		// Its frames were checked when its index file was built, so the signed hash suffices.
 		if isFiled[descriptor.GetHeader().GetId()] {
-			_, err := readVerifiedSegment(ctx, v.options.Store, descriptor)
+			_, err := readContent()
 			return err
 		}
 		if err := v.segments.putDescriptor(descriptor); err != nil {
 			return err
 		}
-		return v.options.scanSegment(ctx, descriptor, func(frame decodedFrame) error {
+		return v.options.scanContent(ctx, descriptor, readContent, func(frame decodedFrame) error {
 			count, err := v.repairFrameRecords(descriptor.GetHeader(), frame, getExpiryBoundary(state).GetSequence())
 			*repairedCount += count
 			return err

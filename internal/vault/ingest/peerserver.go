@@ -65,8 +65,8 @@ func (p *PeerServer) PullEntries(request *nodepb.PullEntriesRequest, stream grpc
 	} else if request.GetSkipsMissingEntries() {
 		first = findNextEntry(shard.GetState(), first)
 	}
-	for next := first; ; {
-		entries, err := shard.ReadEntries(stream.Context(), next)
+	for cursor, next := shard.NewEntryCursor(), first; ; {
+		entries, err := cursor.ReadEntries(stream.Context(), next)
 		if errors.Is(err, history.ErrNotCovered) && next > first {
 			return nil
 		} else if err != nil {

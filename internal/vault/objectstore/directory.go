@@ -42,6 +42,9 @@ func NewDirectory(fileSystem vfs.FS, root string) *Directory {
 	})}
 }
 
+// IsRemote implements Store.
+func (d *Directory) IsRemote() bool { return false }
+
 // Create hard-links the source, which writes no byte twice and fails if the name exists. A source on
 // another file system is copied first.
 func (d *Directory) Create(_ context.Context, name string, source Source, _ time.Time) (string, error) {

@@ -48,6 +48,8 @@ type Source struct {
 
 // Store is safe for concurrent use.
 type Store interface {
+	// IsRemote reports whether each request takes a network round trip, so that only many at once give throughput.
+	IsRemote() bool
 	// Create durably stores source under a new name, locked until retainUntil, and returns its version.
 	// A crash leaves the whole object or nothing.
 	Create(ctx context.Context, name string, source Source, retainUntil time.Time) (version string, err error)

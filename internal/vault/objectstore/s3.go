@@ -48,6 +48,9 @@ func NewS3(ctx context.Context, client *minio.Client, bucket, prefix string) (*S
 	return &S3{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
 }
 
+// IsRemote implements Store.
+func (s *S3) IsRemote() bool { return true }
+
 // Create implements Store.
 func (s *S3) Create(ctx context.Context, name string, source Source, retainUntil time.Time) (string, error) {
 	// If-None-Match alone would succeed after a delete marker.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessaly/registry/internal/base/parallel"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
@@ -84,8 +85,14 @@ func (t *transfer) scanBatches(ctx context.Context, start string, output chan<- 
 }
 
 func (t *transfer) loadBatches(ctx context.Context, input <-chan []step, output chan<- []*nodepb.RestoreStep) error {
-	for batch := range input {
-		messages, err := t.loadBatch(ctx, batch)
+	batches := func(yield func([]step, error) bool) {
+		for batch := range input {
+			if !yield(batch, nil) {
+				return
+			}
+		}
+	}
+	for messages, err := range parallel.ReadAhead(ctx, batches, parallel.Window[[]step]{MaxCount: t.shard.SelectLoadingBatchCount()}, t.loadBatch) {
 		if err == nil {
 			err = send(ctx, output, messages)
 		}

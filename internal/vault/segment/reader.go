@@ -45,6 +45,16 @@ func NewReader(keys tink.AEAD, header *vaultpb.SegmentHeader, read ReadFunc) (*R
 	return &Reader{id: header.GetId(), cipher: blockCipher, read: read}, nil
 }
 
+// InterceptReads returns a reader that first offers each read to copyPrefix, which returns how many stored bytes it has filled in.
+func (r *Reader) InterceptReads(copyPrefix func(ctx context.Context, buffer []byte, offset int64) int) *Reader {
+	return &Reader{id: r.id, cipher: r.cipher, read: func(ctx context.Context, buffer []byte, offset int64) error {
+		if count := copyPrefix(ctx, buffer, offset); count < len(buffer) {
+			return r.read(ctx, buffer[count:], offset+int64(count))
+		}
+		return nil
+	}}
+}
+
 // ReadRange returns size plaintext bytes from offset on. It reads only the blocks that hold them.
 func (r *Reader) ReadRange(ctx context.Context, offset, size uint32) ([]byte, error) {
 	firstBlock, skipped := offset/payloadSize, int(offset%payloadSize)
