@@ -17,14 +17,19 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-// The documents to bring back have the lowest names, and exceed the reserve. The space is taken by later names: by new accounts,
-// and by enlarged documents of old ones.
-func TestRestoreOnALowDiskFreesSpaceBeforeItNeedsIt(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
-	const documentBytes, emptiedCount, enlargedCount, originalBytes = 256 << 10, 320, 240, 4 << 10
-	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2, ConfigOverrides: map[string]any{
+const lowDiskDocumentBytes, emptiedAccountCount, originalDocumentBytes = 256 << 10, 320, 4 << 10
+
+// lowDiskCluster has small disks, and accounts with the lowest names of the range whose documents exceed the reserve.
+type lowDiskCluster struct {
+	*restoreCluster
+	limiter *rate.Limiter
+}
+
+func formatLowDiskName(kind string, index int) string { return fmt.Sprintf("app/%s/%04d", kind, index) }
+
+func startLowDiskCluster(t *testing.T) *lowDiskCluster {
+	c := &lowDiskCluster{limiter: rate.NewLimiter(16<<20, lowDiskDocumentBytes)}
+	c.restoreCluster = startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2, ConfigOverrides: map[string]any{
 		"store.minimum_free_space": "96MiB", "store.memtable_size": "4MiB", "store.flush_interval": "1s",
 		"raft.retained_log_size": "4MiB", "raft.segment_size": "2MiB",
 	}})
@@ -33,41 +38,78 @@ func TestRestoreOnALowDiskFreesSpaceBeforeItNeedsIt(t *testing.T) {
 		c.mountSmallDisk(name, "272m")
 		c.waitUntilHealthy()
 	}
-	limiter := rate.NewLimiter(16<<20, documentBytes)
-	formatName := func(kind string, index int) string { return fmt.Sprintf("app/%s/%04d", kind, index) }
-	for index := range emptiedCount {
-		require.NoError(t, limiter.WaitN(c.ctx, documentBytes))
-		c.commitWrite(client.CreateAccount{Name: formatName("a", index), Document: generateDocument(documentBytes)})
+	for index := range emptiedAccountCount {
+		require.NoError(t, c.limiter.WaitN(c.ctx, lowDiskDocumentBytes))
+		c.commitWrite(client.CreateAccount{Name: formatLowDiskName("a", index), Document: generateDocument(lowDiskDocumentBytes)})
 	}
-	target := c.writeInBulk(enlargedCount, func(index int) client.Operation {
-		return client.CreateAccount{Name: formatName("m", index), Document: generateDocument(originalBytes)}
-	})
-	c.writeInBulk(emptiedCount, func(index int) client.Operation {
-		return client.UpdateAccount{Name: formatName("a", index), Document: new([]byte("emptied"))}
+	return c
+}
+
+// damageAndRestore empties those documents, fills the disks with the operations of build, and restores the range.
+func (c *lowDiskCluster) damageAndRestore(target time.Time, build func(index int, document []byte) client.Operation) {
+	c.writeInBulk(emptiedAccountCount, func(index int) client.Operation {
+		return client.UpdateAccount{Name: formatLowDiskName("a", index), Document: new([]byte("emptied"))}
 	})
 	// A low disk frees the space of the overwritten documents, so only a lasting refusal ends the flood.
 	for index, acceptTime := 0, time.Now(); time.Since(acceptTime) < 5*time.Second; {
-		require.NoError(t, limiter.WaitN(c.ctx, documentBytes))
-		var operation client.Operation = client.CreateAccount{Name: "app/z/" + strings.ToLower(rand.Text()), Document: generateDocument(documentBytes)}
-		if index < enlargedCount {
-			operation = client.UpdateAccount{Name: formatName("m", index), Document: new(generateDocument(documentBytes))}
-		}
+		require.NoError(c.t, c.limiter.WaitN(c.ctx, lowDiskDocumentBytes))
 		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
-		if _, err := c.operator.Write(ctx, operation); err == nil {
+		if _, err := c.operator.Write(ctx, build(index, generateDocument(lowDiskDocumentBytes))); err == nil {
 			index, acceptTime = index+1, time.Now()
 		}
 		cancel()
 	}
 
 	c.restorePrefix("app/", target)
-	require.Len(t, c.listAccountNames("app/"), emptiedCount+enlargedCount)
-	for name, expectedBytes := range map[string]int{formatName("a", emptiedCount-1): documentBytes, formatName("m", 0): originalBytes} {
-		account, err := c.operator.GetAccount(c.ctx, name)
-		require.NoError(t, err)
-		require.Len(t, account.Document, expectedBytes)
-	}
+	c.requireDocumentSize(formatLowDiskName("a", emptiedAccountCount-1), lowDiskDocumentBytes)
 	c.waitUntil(func() error {
-		_, err := c.operator.Write(c.ctx, client.IssueToken{Account: formatName("a", 0)})
+		_, err := c.operator.Write(c.ctx, client.IssueToken{Account: formatLowDiskName("a", 0)})
 		return err
 	})
+}
+
+func (c *lowDiskCluster) requireDocumentSize(name string, expectedBytes int) {
+	account, err := c.operator.GetAccount(c.ctx, name)
+	require.NoError(c.t, err)
+	require.Len(c.t, account.Document, expectedBytes)
+}
+
+// The space is taken by later names: by new accounts, and by enlarged documents of old ones.
+func TestRestoreOnALowDiskFreesSpaceBeforeItNeedsIt(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const enlargedCount = 240
+	c := startLowDiskCluster(t)
+	target := c.writeInBulk(enlargedCount, func(index int) client.Operation {
+		return client.CreateAccount{Name: formatLowDiskName("m", index), Document: generateDocument(originalDocumentBytes)}
+	})
+	c.damageAndRestore(target, func(index int, document []byte) client.Operation {
+		if index < enlargedCount {
+			return client.UpdateAccount{Name: formatLowDiskName("m", index), Document: &document}
+		}
+		return client.CreateAccount{Name: "app/z/" + strings.ToLower(rand.Text()), Document: document}
+	})
+	require.Len(t, c.listAccountNames("app/"), emptiedAccountCount+enlargedCount)
+	c.requireDocumentSize(formatLowDiskName("m", 0), originalDocumentBytes)
+}
+
+// The space is taken by the tokens of the last account, whose own document must grow like those before it.
+func TestRestoreOnALowDiskShrinksTheTokensOfAGrowingAccount(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	c := startLowDiskCluster(t)
+	var target time.Time
+	tokenIDs := make([]string, 1000)
+	for index := range tokenIDs {
+		result := c.commitWrite(client.IssueToken{Account: formatLowDiskName("a", emptiedAccountCount-1), Document: generateDocument(originalDocumentBytes)})
+		tokenIDs[index], target = result.TokenID, result.CommitTime
+	}
+	c.damageAndRestore(target, func(index int, document []byte) client.Operation {
+		return client.UpdateToken{TokenID: tokenIDs[index], Document: document}
+	})
+	record, err := c.operator.GetToken(c.ctx, tokenIDs[0])
+	require.NoError(t, err)
+	require.Len(t, record.Document, originalDocumentBytes)
 }

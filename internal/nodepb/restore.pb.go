@@ -499,8 +499,9 @@ type ApplyRestoreStepsRequest struct {
 	// While the shard's stores are below store.minimum_free_space, the batch is rejected with LIMIT_EXCEEDED. The sender then
 	// makes an early pass. It is ignored until every store understands early_pass.
 	StopsAtReserve bool `protobuf:"varint,20,opt,name=stops_at_reserve,json=stopsAtReserve,proto3" json:"stops_at_reserve,omitempty"`
-	// If set, the steps are applied ahead of the job's cursor, which stays. The sender sends a prefix of each account's steps,
-	// of which the leader applies those before the first that needs space. The sender sends all of them again later.
+	// If set, the steps are applied ahead of the job's cursor, which stays. The sender sends all of an account's
+	// remove_token steps, and any of its later ones. The leader applies the removals, restore_account if that needs no space, and
+	// each restore_token that shrinks the document of an existing token. The sender sends all of them again later.
 	EarlyPass     *EarlyPass `protobuf:"bytes,21,opt,name=early_pass,json=earlyPass,proto3" json:"early_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -53,8 +53,8 @@ type creditLimits struct {
 	leaderCount int64
 }
 
-// floorDivisors divide store.minimum_free_space into the space that a DiskUse never takes, which is half of that at which it is refused.
-var floorDivisors = map[DiskUse]int64{DiskUseHalfReserve: 4, DiskUseNoReserve: 2}
+// floorDivisors divide store.minimum_free_space into the space that a DiskUse never takes.
+var floorDivisors = map[DiskUse]int64{DiskUseMostOfReserve: 8, DiskUseHalfReserve: 4, DiskUseNoReserve: 2}
 
 // ReportDisk returns ProbeResponse.Disk, which must not be modified. It performs no I/O.
 func (s *Store) ReportDisk() *nodepb.DiskReport { return s.credit.report.Load() }

@@ -21,7 +21,9 @@ type DiskUse int
 const (
 	// DiskUseWholeReserve is for small writes that must never be refused.
 	DiskUseWholeReserve DiskUse = iota
-	// DiskUseHalfReserve is for the writes that free space in the end.
+	// DiskUseMostOfReserve is for the writes of a restore that are small, or replace larger documents. Only diskCredit limits them.
+	DiskUseMostOfReserve
+	// DiskUseHalfReserve is for the other writes that free space in the end.
 	DiskUseHalfReserve
 	// DiskUseNoReserve is for ordinary writes.
 	DiskUseNoReserve
@@ -41,7 +43,7 @@ func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error
 		return nil
 	}
 	isShort, isOut, isUnknown := s.options.GetSpaceShortage(GetGroup(shard))
-	if isOut || isShort && use == DiskUseNoReserve {
+	if isOut && use != DiskUseMostOfReserve || isShort && use == DiskUseNoReserve {
 		return newSpaceShortageError(shard)
 	} else if isUnknown && use == DiskUseNoReserve {
 		// The gateway repeats the call, and the first probes of a store that has started take under a second.
@@ -78,12 +80,19 @@ func (s *Store) checkRestoreReserve(request *nodepb.ApplyRestoreStepsRequest) er
 	return nil
 }
 
-// classifyRestoreDiskUse treats steps that are small on average as removals, which carry little but keys.
+// classifyRestoreDiskUse never refuses the small steps of an early pass, which remove or shrink records. Millions of other small
+// steps could fill the disk.
 func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
-	if request.SizeVT() <= registry.MaxSmallStepBytes*max(len(request.GetSteps())+len(request.GetEarlyPass().GetObsoleteDocuments()), 1) {
+	isEarly := request.GetEarlyPass() != nil
+	isSmall := request.SizeVT() <= registry.MaxSmallStepBytes*max(len(request.GetSteps())+len(request.GetEarlyPass().GetObsoleteDocuments()), 1)
+	switch {
+	case isEarly && isSmall:
 		return DiskUseWholeReserve
+	case isEarly || isSmall:
+		return DiskUseMostOfReserve
+	default:
+		return DiskUseHalfReserve
 	}
-	return DiskUseHalfReserve
 }
 
 // runReclamation frees the space of deleted documents while the disk is low. Pebble would wait for further writes,

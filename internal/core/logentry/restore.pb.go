@@ -212,9 +212,7 @@ type EarlyProgressRow struct {
 	// The position of the last such step, if any.
 	Step []byte `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// As RestoreJobRow.cursor_account_skipped.
-	IsSkipped bool `protobuf:"varint,2,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
-	// The next step needs space, so the account takes no further early step.
-	HasEnded      bool `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	IsSkipped     bool `protobuf:"varint,2,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,13 +257,6 @@ func (x *EarlyProgressRow) GetStep() []byte {
 func (x *EarlyProgressRow) GetIsSkipped() bool {
 	if x != nil {
 		return x.IsSkipped
-	}
-	return false
-}
-
-func (x *EarlyProgressRow) GetHasEnded() bool {
-	if x != nil {
-		return x.HasEnded
 	}
 	return false
 }
@@ -652,12 +643,11 @@ const file_internal_core_logentry_restore_proto_rawDesc = "" +
 	"\x15changed_admin_account\x18\x0e \x01(\bR\x13changedAdminAccount\x128\n" +
 	"\x18awaits_authorized_writes\x18\x0f \x01(\bR\x16awaitsAuthorizedWrites\x12&\n" +
 	"\x0fhas_early_steps\x18\x1e \x01(\bR\rhasEarlySteps\x125\n" +
-	"\x17has_finished_early_pass\x18\x1f \x01(\bR\x14hasFinishedEarlyPass\"b\n" +
+	"\x17has_finished_early_pass\x18\x1f \x01(\bR\x14hasFinishedEarlyPass\"K\n" +
 	"\x10EarlyProgressRow\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1d\n" +
 	"\n" +
-	"is_skipped\x18\x02 \x01(\bR\tisSkipped\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x88\x01\n" +
+	"is_skipped\x18\x02 \x01(\bR\tisSkippedJ\x04\b\x03\x10\x04\"\x88\x01\n" +
 	"\x10RestoreFencesRow\x129\n" +
 	"\x06fences\x18\x01 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06fences\x129\n" +
 	"\x06blocks\x18\x02 \x03(\v2!.tessaly.logentry.v1.RestoreFenceR\x06blocks\"\x98\x01\n" +

@@ -105,14 +105,19 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) (isSkipped 
 			a.restoreToken(step.GetTargetUid(), step.GetRestoreToken())
 		}
 	}
+	a.job.ChangedAdminAccount = a.job.GetChangedAdminAccount() || wasAdmin && len(a.mutations) > firstMutation
+	a.recordRestoration(a.name, firstMutation)
+	return false
+}
+
+// recordRestoration makes the mutations from firstMutation on, if any, one operation on an account, and counts their bytes.
+func (a *stepApplier) recordRestoration(name string, firstMutation int) {
 	for _, mutation := range a.mutations[firstMutation:] {
 		a.report.RestoredBytes += uint64(len(mutation.GetKey()) + len(mutation.GetValue()))
 	}
 	if len(a.mutations) > firstMutation {
-		a.recordOperation(a.name, firstMutation)
-		a.job.ChangedAdminAccount = a.job.GetChangedAdminAccount() || wasAdmin
+		a.recordOperation(name, firstMutation)
 	}
-	return false
 }
 
 // skipIfReplaced reports whether the whole account must be left, because the name was written after the
@@ -299,7 +304,9 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 		a.recreateToken(record, action)
 	case action.Document == nil:
 	case record.row.GetRevision() > a.fence.GetSequence():
-		a.reportKeptWrite(record.id.String(), keptDocument)
+		if !a.isRevertedEarly(record, action) {
+			a.reportKeptWrite(record.id.String(), keptDocument)
+		}
 	default:
 		a.replaceTokenDocument(record, action.GetDocument(), a.Sequence)
 		a.report.TokensReverted++

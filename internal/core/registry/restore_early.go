@@ -10,9 +10,9 @@ import (
 )
 
 // A job's steps are in name order, so on a low disk those that need space could wait forever for later ones that free it. An
-// early pass therefore applies, ahead of the cursor, the first steps of each account for as long as they need no space. Each
-// such account has a cursor of its own, so every step still applies once and in its account's order. See
-// journal/bug-restore-waited-for-its-own-space.md.
+// early pass therefore applies, ahead of the cursor, each account's removals of tokens, and its own step if that needs no space. Each
+// such account has a cursor of its own, so those steps still apply once and in their order. The pass also shrinks the documents
+// of tokens, which grant nothing and so need no order. See journal/bug-restore-waited-for-its-own-space.md.
 
 // MaxSmallStepBytes is the growth up to which a step counts as needing no space.
 const MaxSmallStepBytes = 1 << 10
@@ -54,37 +54,68 @@ func (a *stepApplier) isSkippedAtCursor(name string) bool {
 	return a.job.GetCursorAccountSkipped() && a.job.GetCursorAccount() == name
 }
 
-// applyEarlySteps applies one account's steps up to the first that needs space. They must follow the job's cursor.
+// applyEarlySteps applies those of one account's steps that need no space. They must follow the job's cursor.
 func (a *stepApplier) applyEarlySteps(steps []*nodepb.RestoreStep) {
 	name := steps[0].GetAccount()
 	progress := a.getEarlyProgress(name)
-	if steps = dropEarlySteps(steps, progress); len(steps) == 0 || progress.GetHasEnded() || a.isSkippedAtCursor(name) {
+	if progress.GetIsSkipped() || a.isSkippedAtCursor(name) {
 		return
 	}
-	if index := slices.IndexFunc(steps, a.needsSpace); index >= 0 {
-		steps, progress.HasEnded = steps[:index], true
+	a.job.HasEarlySteps, steps = true, dropEarlySteps(steps, progress)
+	count := slices.IndexFunc(steps, func(step *nodepb.RestoreStep) bool { return step.GetRestoreToken() != nil || a.growsAccount(step) })
+	if count < 0 {
+		count = len(steps)
 	}
-	if len(steps) > 0 {
-		progress.Step, progress.IsSkipped = encodeStepPosition(steps[len(steps)-1]), a.applyAccountSteps(steps)
-		progress.HasEnded = progress.GetHasEnded() || progress.GetIsSkipped()
+	if count > 0 {
+		progress.Step, progress.IsSkipped = encodeStepPosition(steps[count-1]), a.applyAccountSteps(steps[:count])
+		a.putRow(buildEarlyProgressKey(a.fence, name), progress)
 	}
-	a.job.HasEarlySteps = true
-	a.putRow(buildEarlyProgressKey(a.fence, name), progress)
+	if count < len(steps) {
+		a.shrinkTokenDocuments(steps[count:])
+	}
 }
 
-// needsSpace compares a step's document with the one that it replaces.
-func (a *stepApplier) needsSpace(step *nodepb.RestoreStep) bool {
-	name, account, restoration := step.GetAccount(), step.GetRestoreAccount(), step.GetRestoreToken()
-	addedBytes := len(account.GetDocument()) + len(restoration.GetDocument()) - MaxSmallStepBytes
+// growsAccount compares the document of an account's step with the one that it replaces.
+func (a *stepApplier) growsAccount(step *nodepb.RestoreStep) bool {
+	addedBytes := len(step.GetRestoreAccount().GetDocument()) - MaxSmallStepBytes
 	if addedBytes <= 0 {
 		return false
 	}
-	key := logentry.OwnerKey(logentry.KindAccountDocument, name, a.getAccountRow(name).GetUid())
-	if restoration != nil {
-		key = logentry.TokenKey(logentry.KindTokenDocument, name, restoration.GetAccountUid(), token.ID(restoration.GetTokenId()))
-	}
-	replaced, _ := a.getValue(key)
+	replaced, _ := a.getValue(logentry.OwnerKey(logentry.KindAccountDocument, step.GetAccount(), a.getAccountRow(step.GetAccount()).GetUid()))
 	return addedBytes > len(replaced)
+}
+
+// shrinkTokenDocuments reverts the enlarged documents among one account's steps. It leaves everything else, and its report, to
+// the cursor.
+func (a *stepApplier) shrinkTokenDocuments(steps []*nodepb.RestoreStep) {
+	name, firstMutation := steps[0].GetAccount(), len(a.mutations)
+	if a.getFencedWrite(a.fence, name) != nil && a.getAccountRow(name).GetUid() != steps[0].GetTargetUid() {
+		return
+	}
+	for _, step := range steps {
+		action := step.GetRestoreToken()
+		if action == nil || action.Document == nil {
+			continue
+		}
+		record := &tokenRecord{id: token.ID(action.GetTokenId()), account: name, uid: action.GetAccountUid(), row: new(logentry.TokenRow)}
+		if record.id.Expiry() <= a.watermark || !a.getRow(record.buildKey(logentry.KindToken), record.row) || record.row.GetRevision() > a.fence.GetSequence() {
+			continue
+		}
+		if replaced, _ := a.getValue(record.buildKey(logentry.KindTokenDocument)); len(action.GetDocument()) < len(replaced) {
+			a.replaceTokenDocument(record, action.GetDocument(), a.Sequence)
+			a.report.TokensReverted++
+		}
+	}
+	a.recordRestoration(name, firstMutation)
+}
+
+// isRevertedEarly reports whether a token that was written after the fence has the document of action, as after shrinkTokenDocuments.
+func (a *stepApplier) isRevertedEarly(record *tokenRecord, action *nodepb.TokenRestoration) bool {
+	if !a.job.GetHasEarlySteps() {
+		return false
+	}
+	live, _ := a.getValue(record.buildKey(logentry.KindTokenDocument))
+	return bytes.Equal(live, action.GetDocument())
 }
 
 // removeObsoleteDocuments does what the sweep will, for deleted UIDs that the vault knows the job not to need.

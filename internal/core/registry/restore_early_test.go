@@ -110,3 +110,53 @@ func TestShortageSweepsTheDeletedAccountsThatNoOpenJobNeeds(t *testing.T) {
 	f.applySteps("job", steps[2:]...)
 	require.Len(t, f.getAccount("job/needed").GetDocument(), 8<<10)
 }
+
+func TestEarlyPassShrinksTokenDocumentsBehindStepsThatNeedSpace(t *testing.T) {
+	names := []string{"deleted", "grows"}
+	complete := func(applyEarly func(f *fixture, steps []*nodepb.RestoreStep)) *tessalyv1.RestoreReport {
+		f := newFixture(t)
+		var ids []string
+		for _, name := range names {
+			f.write(createAccount(name))
+			f.writeDocument(name, 8<<10)
+			for range 4 {
+				id := f.generateID(name, longLifetime)
+				f.write(wrapRequest(&tessalyv1.IssueTokenRequest{Account: name, TokenId: id, Document: generateRandomDocument(4 << 10)}))
+				ids = append(ids, id)
+			}
+		}
+		target := maps.Clone(f.Rows)
+		for index, id := range ids {
+			f.write(setTokenDocument(id, string(generateRandomDocument([]int{10, 64 << 10}[index%2]))))
+		}
+		f.writeDocument("grows", 10)
+		f.writeDocument("deleted", 10)
+		f.write(deleteAccount("deleted"))
+		f.openJob(operator, "job", nil)
+		steps := f.computeSteps(target)
+		f.write(setTokenDocument(ids[len(ids)-1], "kept"))
+		applyEarly(f, steps)
+		require.Nil(t, f.applySteps("job", steps...).GetError())
+		require.Equal(t, "kept", string(f.getToken(ids[len(ids)-1]).GetDocument()))
+		for _, id := range ids[:len(ids)-1] {
+			require.Len(t, f.getToken(id).GetDocument(), 4<<10)
+		}
+		return f.finishJob("job").GetJobs()[0].GetReport()
+	}
+	expected := complete(func(*fixture, []*nodepb.RestoreStep) {})
+	actual := complete(func(f *fixture, steps []*nodepb.RestoreStep) {
+		for range 2 {
+			f.applyEarlySteps("job", new(nodepb.EarlyPass), steps...)
+		}
+		byteCount := 0
+		for key, value := range f.Rows {
+			if kind := logentry.KindOf([]byte(key)); kind == logentry.KindTokenDocument || kind == logentry.KindAccountDocument {
+				byteCount += len(value)
+			}
+		}
+		require.InDelta(t, 3*4<<10, byteCount, 1<<10, "three documents have shrunk, and none has grown")
+	})
+	require.EqualValues(t, 1, actual.GetKeptWriteCount())
+	actual.KeptWrites, expected.KeptWrites = nil, nil
+	requireReport(t, expected, actual)
+}

@@ -15,9 +15,6 @@ import (
 // errLowSpace ends an attempt whose steps would use the disks' reserve before every shard has freed what it can.
 var errLowSpace = errors.New("the stores are below store.minimum_free_space, so the job first applies the steps that free space")
 
-// errPrefixEnded stops the steps of one account in an early pass.
-var errPrefixEnded = errors.New("the step needs space")
-
 // mayUseReserve reports whether every shard has finished its early pass, or the job. A shard's growth could otherwise take the
 // space that another one needs for a moment, to replace a large document with a smaller one.
 func (r *runner) mayUseReserve(ctx context.Context, job *logentry.RestoreJobRow) (bool, error) {
@@ -82,27 +79,17 @@ func (s *step) mayFreeSpace() bool {
 	return s.message.GetRemoveToken() != nil || s.isLiveToken
 }
 
-// addAccount adds a prefix of the account's steps that ends with one that may free space, and then its obsolete documents.
+// addAccount adds the account's steps that may free space, and then its obsolete documents.
 func (p *earlyPass) addAccount(ctx context.Context, account *accountChanges) error {
-	var pending []step
 	err := p.emitSteps(ctx, account, func(s step) error {
 		isLarge := s.document != nil && s.document.Size > registry.MaxSmallStepBytes
-		if isLarge && (!p.sendsDocuments || !s.mayFreeSpace()) || len(pending) == maxBufferedRows {
-			return errPrefixEnded
-		}
-		if pending = append(pending, s); !s.mayFreeSpace() {
+		if !s.mayFreeSpace() || isLarge && !p.sendsDocuments {
 			return nil
 		}
-		for _, ready := range pending {
-			p.steps, p.stepBytes = append(p.steps, ready), p.stepBytes+ready.getSize()
-			if err := p.sendFullBatch(ctx); err != nil {
-				return err
-			}
-		}
-		pending = pending[:0]
-		return nil
+		p.steps, p.stepBytes = append(p.steps, s), p.stepBytes+s.getSize()
+		return p.sendFullBatch(ctx)
 	})
-	if err != nil && !errors.Is(err, errPrefixEnded) {
+	if err != nil {
 		return err
 	}
 	for change, err := range p.scanKind(ctx, account, logentry.KindAccountDocument) {
