@@ -146,9 +146,19 @@ func (s *Shard) AddNewestEpochImage(ctx context.Context, content ImageContent) e
 }
 
 // CompleteSkippedEpochs signs that no other copy has anything of the gap for which MayHoldEpochs is set.
-func (s *Shard) CompleteSkippedEpochs(ctx context.Context) error {
+func (s *Shard) CompleteSkippedEpochs(ctx context.Context) (err error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	end := s.GetState().GetSkippedEpochsEnd()
+	var latest *logentry.RecoveryRow
+	if s.IsRestorable(end) {
+		if latest, err = s.ReadRecovery(ctx, end); err != nil {
+			return err
+		}
+	}
 	return s.chain.commitState(ctx, func(state *vaultpb.ShardState) error {
 		state.SkippedEpochsEnd = 0
+		s.narrowBoundaryBefore(state, end, latest)
 		return nil
 	})
 }

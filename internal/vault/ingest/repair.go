@@ -121,7 +121,7 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 		if isForked[index] || source.isPeer && !allLack || source.firstSequence > gap.Last.GetSequence() {
 			continue
 		}
-		changed, isLacking, err := f.splitGapAtNextEntry(ctx, gap, source)
+		changed, isLacking, err := f.splitGapAtNextEntry(ctx, gap, source, gap.Last.GetSequence())
 		if allLack = allLack && isLacking; changed || err != nil {
 			return changed, err
 		}
@@ -133,13 +133,14 @@ func (f *follower) fillGap(ctx context.Context, gap history.Gap) (changed bool, 
 }
 
 // splitGapAtNextEntry prepares the backfill of a run that reaches neither end of gap. The stores keep such runs when their disks are short.
-func (f *follower) splitGapAtNextEntry(ctx context.Context, gap history.Gap, source entrySource) (isSplit, isLacking bool, err error) {
+// It ignores one that starts after endSequence.
+func (f *follower) splitGapAtNextEntry(ctx context.Context, gap history.Gap, source entrySource, endSequence uint64) (isSplit, isLacking bool, err error) {
 	request := &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: gap.After.GetSequence() + 1, SkipsMissingEntries: true}
 	position, sourceErr := findStreamStart(ctx, source, request)
 	if sourceErr != nil {
 		return false, isOutOfRange(sourceErr), nil
 	}
-	if !gap.Encloses(position) {
+	if !gap.Encloses(position) || position.GetSequence() >= endSequence {
 		return false, position.GetSequence() > gap.After.GetSequence(), nil
 	}
 	// Only a finalized segment puts the gap before it into the signed state, where it can be divided.
@@ -165,13 +166,16 @@ func (f *follower) pullEarlierEpochs(ctx context.Context, gap history.Gap) (chan
 	first := gap.After.GetSequence() + 1
 	_, allLack = f.listPeers()
 	sources, _ := f.listSources()
+	var lackingPeers []entrySource
 	for _, source := range sources {
 		if source.isPeer {
 			changed, answer, err := f.backfillFromSource(ctx, gap, source, &nodepb.PullEntriesRequest{Shard: f.shard.GetNumber(), FirstSequence: first})
 			if changed || err != nil {
 				return changed, false, err
 			}
-			allLack = allLack && answer != answerUnknown
+			if allLack = allLack && answer != answerUnknown; answer == answerLacking {
+				lackingPeers = append(lackingPeers, source)
+			}
 		}
 	}
 	end := gap.Last.GetSequence()
@@ -181,11 +185,18 @@ func (f *follower) pullEarlierEpochs(ctx context.Context, gap history.Gap) (chan
 		recovery, err = f.shard.ReadRecovery(ctx, end)
 		end = min(recovery.GetStartSequence(), end)
 	}
-	if err == nil && end > first {
-		added, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
-		return added, allLack && peersLack, err
+	if err != nil || end <= first {
+		return false, allLack, err
 	}
-	return false, allLack, err
+	changed, peersLack, err := f.pullPeerImage(ctx, f.buildImageRequest(first, end-1), f.shard.AddImage)
+	allLack = allLack && peersLack
+	// A run of entries may have no image, as after an outage that ended with a recovery.
+	for index := 0; index < len(lackingPeers) && !changed && err == nil; index++ {
+		var isLacking bool
+		changed, isLacking, err = f.splitGapAtNextEntry(ctx, gap, lackingPeers[index], end)
+		allLack = allLack && isLacking
+	}
+	return changed, allLack, err
 }
 
 // sourceAnswer says why a source has added nothing to a gap.
