@@ -17,18 +17,19 @@ import (
 	"github.com/tessaly/registry/internal/devtools/devcluster"
 )
 
-const lowDiskDocumentBytes, emptiedAccountCount, originalDocumentBytes = 256 << 10, 320, 4 << 10
+const lowDiskDocumentBytes, originalDocumentBytes = 256 << 10, 4 << 10
 
 // lowDiskCluster has small disks, and accounts with the lowest names of the range whose documents exceed the reserve.
 type lowDiskCluster struct {
 	*restoreCluster
-	limiter *rate.Limiter
+	limiter      *rate.Limiter
+	emptiedCount int
 }
 
 func formatLowDiskName(kind string, index int) string { return fmt.Sprintf("app/%s/%04d", kind, index) }
 
-func startLowDiskCluster(t *testing.T) *lowDiskCluster {
-	c := &lowDiskCluster{limiter: rate.NewLimiter(16<<20, lowDiskDocumentBytes)}
+func startLowDiskCluster(t *testing.T, emptiedCount int) *lowDiskCluster {
+	c := &lowDiskCluster{emptiedCount: emptiedCount, limiter: rate.NewLimiter(16<<20, lowDiskDocumentBytes)}
 	c.restoreCluster = startIdleRestoreCluster(t, devcluster.Options{ShardCount: 2, ConfigOverrides: map[string]any{
 		"store.minimum_free_space": "96MiB", "store.memtable_size": "4MiB", "store.flush_interval": "1s",
 		"raft.retained_log_size": "4MiB", "raft.segment_size": "2MiB",
@@ -38,7 +39,7 @@ func startLowDiskCluster(t *testing.T) *lowDiskCluster {
 		c.mountSmallDisk(name, "272m")
 		c.waitUntilHealthy()
 	}
-	for index := range emptiedAccountCount {
+	for index := range c.emptiedCount {
 		require.NoError(t, c.limiter.WaitN(c.ctx, lowDiskDocumentBytes))
 		c.commitWrite(client.CreateAccount{Name: formatLowDiskName("a", index), Document: generateDocument(lowDiskDocumentBytes)})
 	}
@@ -47,7 +48,7 @@ func startLowDiskCluster(t *testing.T) *lowDiskCluster {
 
 // damageAndRestore empties those documents, fills the disks with the operations of build, and restores the range.
 func (c *lowDiskCluster) damageAndRestore(target time.Time, build func(index int, document []byte) client.Operation) {
-	c.writeInBulk(emptiedAccountCount, func(index int) client.Operation {
+	c.writeInBulk(c.emptiedCount, func(index int) client.Operation {
 		return client.UpdateAccount{Name: formatLowDiskName("a", index), Document: new([]byte("emptied"))}
 	})
 	// A low disk frees the space of the overwritten documents, so only a lasting refusal ends the flood.
@@ -61,7 +62,7 @@ func (c *lowDiskCluster) damageAndRestore(target time.Time, build func(index int
 	}
 
 	c.restorePrefix("app/", target)
-	c.requireDocumentSize(formatLowDiskName("a", emptiedAccountCount-1), lowDiskDocumentBytes)
+	c.requireDocumentSize(formatLowDiskName("a", c.emptiedCount-1), lowDiskDocumentBytes)
 	c.waitUntil(func() error {
 		_, err := c.operator.Write(c.ctx, client.IssueToken{Account: formatLowDiskName("a", 0)})
 		return err
@@ -80,7 +81,7 @@ func TestRestoreOnALowDiskFreesSpaceBeforeItNeedsIt(t *testing.T) {
 		return
 	}
 	const enlargedCount = 240
-	c := startLowDiskCluster(t)
+	c := startLowDiskCluster(t, 320)
 	target := c.writeInBulk(enlargedCount, func(index int) client.Operation {
 		return client.CreateAccount{Name: formatLowDiskName("m", index), Document: generateDocument(originalDocumentBytes)}
 	})
@@ -90,7 +91,7 @@ func TestRestoreOnALowDiskFreesSpaceBeforeItNeedsIt(t *testing.T) {
 		}
 		return client.CreateAccount{Name: "app/z/" + strings.ToLower(rand.Text()), Document: document}
 	})
-	require.Len(t, c.listAccountNames("app/"), emptiedAccountCount+enlargedCount)
+	require.Len(t, c.listAccountNames("app/"), c.emptiedCount+enlargedCount)
 	c.requireDocumentSize(formatLowDiskName("m", 0), originalDocumentBytes)
 }
 
@@ -99,11 +100,11 @@ func TestRestoreOnALowDiskShrinksTheTokensOfAGrowingAccount(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	c := startLowDiskCluster(t)
+	c := startLowDiskCluster(t, 460)
 	var target time.Time
 	tokenIDs := make([]string, 1000)
 	for index := range tokenIDs {
-		result := c.commitWrite(client.IssueToken{Account: formatLowDiskName("a", emptiedAccountCount-1), Document: generateDocument(originalDocumentBytes)})
+		result := c.commitWrite(client.IssueToken{Account: formatLowDiskName("a", c.emptiedCount-1), Document: generateDocument(originalDocumentBytes)})
 		tokenIDs[index], target = result.TokenID, result.CommitTime
 	}
 	c.damageAndRestore(target, func(index int, document []byte) client.Operation {

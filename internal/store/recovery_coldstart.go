@@ -61,8 +61,35 @@ func (s *Store) hideTermDuringWait(shard uint32, term uint64) uint64 {
 	return term
 }
 
-// checkColdStartEnded returns UNAVAILABLE while the replica is in its wait.
+// checkColdStartEnded returns UNAVAILABLE unless the store leads the shard with a proven history.
 func (s *Store) checkColdStartEnded(shard uint32) error {
+	if err := s.checkOwnWaitEnded(shard); err != nil {
+		return err
+	}
+	if found := s.getReplica(shard); found == nil || !found.isLeadershipProven() {
+		return status.Errorf(codes.Unavailable, "shard=%d has too few voters that were compared with the vault", shard)
+	}
+	return nil
+}
+
+// isLeadershipProven reports whether a quorum had ended its waits at some time in the term that the replica leads. Voters that
+// have started from backups may otherwise have elected one that kept running but lagged.
+func (r *replica) isLeadershipProven() bool {
+	running := r.leader.Load()
+	if running == nil {
+		return false
+	} else if r.store.options.ArchiveCopyCount == 0 || r.provenTerm.Load() == running.term {
+		return true
+	}
+	isProven := r.raft.Status().Configuration.HasQuorum(r.hasEndedWait)
+	if isProven {
+		r.provenTerm.Store(running.term)
+	}
+	return isProven
+}
+
+// checkOwnWaitEnded returns UNAVAILABLE while the replica is in its wait.
+func (s *Store) checkOwnWaitEnded(shard uint32) error {
 	if s.isInColdStartWait(shard) {
 		return status.Errorf(codes.Unavailable, "shard=%d has no replica on this store that was compared with the vault", shard)
 	}
@@ -74,7 +101,7 @@ func (s *Store) checkHistoryComplete(shard uint32) error {
 	if s.options.Topology.IsContradicted(shard) {
 		return status.Errorf(codes.Unavailable, "shard=%d lacks committed writes; see 'tessaly cluster status'", shard)
 	}
-	return s.checkColdStartEnded(shard)
+	return s.checkOwnWaitEnded(shard)
 }
 
 // startColdStartWait replaces the replica's wait, if any, unless the cluster has no vault. The replica must be registered with

@@ -43,8 +43,10 @@ func startColdCluster(t *testing.T) *coldCluster {
 			node.endWait(nil)
 		}
 		waitUntil(t, "the wait of the bootstrap has ended", node.hasEndedWait)
+		c.setEndedReport(node, nil)
 	}
 	c.archived = c.waitForLeader(0).writeAndProbe("account")
+	c.peerReports.Clear()
 	c.lost = &logentry.Position{Sequence: c.archived.GetSequence(), CommitTime: c.archived.GetCommitTime(), Hash: []byte("other")}
 	for _, node := range c.nodes {
 		c.waitUntilCommitted(node)
@@ -169,7 +171,9 @@ func TestColdStartRuleForTheVault(t *testing.T) {
 	waitUntil(t, "the wait has ended", leader.hasEndedWait)
 	require.False(t, leader.isLeadershipConfirmed(), "rule 18: confirmation by waiting voters")
 	require.Equal(t, []uint32{GetGroup(0)}, first.store.ListUnprovenGroups())
+	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "too few voters", "rule 18: write on waiting voters")
 	first.endWait(c.archived)
+	c.setEndedReport(first, c.archived)
 	leader.writeAndProbe("later")
 	subscribe(t, leader, 0).obtainLease()
 }

@@ -103,8 +103,14 @@ func (b *epochBuilder) installNewestState() error {
 	if err != nil {
 		return err
 	}
+	isArchiveNewer := b.Archived.isNewerThan(own.GetEpoch(), b.own)
+	if archived := b.Archived.getPosition(); !isArchiveNewer && archived != nil && b.Archived.Epoch == own.GetEpoch() {
+		if isArchiveNewer, err = b.retired.hasPassedWithoutWrites(b.own, archived); err != nil {
+			return err
+		}
+	}
 	switch {
-	case b.Archived.isNewerThan(own.GetEpoch(), b.own):
+	case isArchiveNewer:
 		return b.installArchivedState(own)
 	case b.own.last.GetSequence() == 0:
 		return ErrNoSurvivingState

@@ -11,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -188,4 +190,41 @@ func stageSnapshot(t *testing.T, source, target *testNode) error {
 	require.NoError(t, err)
 	defer sink.Abort()
 	return errors.Join(snapshot.Stream(func(chunk []byte) error { return sink.Write(bytes.Clone(chunk)) }), snapshot.Close())
+}
+
+// The vault's head stands for writes that followed a backup, from which the survivor has started and passed that sequence.
+func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	for name, test := range map[string]struct{ isRolledBack, hasLaterWrite, expectsVault bool }{
+		"rolled back":                {isRolledBack: true, expectsVault: true},
+		"rolled back, later written": {isRolledBack: true, hasLaterWrite: true},
+		"same history":               {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			survivor := startCluster(t, nil).waitForLeader(0)
+			head := proto.CloneOf(survivor.writeAndProbe("shared"))
+			if test.isRolledBack {
+				head = &logentry.Position{Sequence: head.GetSequence() + 1, CommitTime: head.GetCommitTime() + 1, Hash: []byte("lost")}
+			}
+			for index := range 5 {
+				_, err := survivor.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
+					return registry.Outcome{}, nil
+				}})
+				require.NoError(t, err)
+				if index == 2 && test.hasLaterWrite {
+					survivor.write(buildCreateAccount("later", nil))
+				}
+			}
+			require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
+				Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+			}))
+			recovery, err := survivor.store.StartEpoch(EpochStart{Epoch: epoch, Voters: []uint64{survivor.id}, StoreName: survivor.name, Archived: &ArchivedState{
+				Copy: "a", Position: head, Rows: func(func([]*logentry.Row, error) bool) {},
+			}})
+			require.NoError(t, err)
+			require.Equal(t, test.expectsVault, recovery.GetSource() == "vault:a", "source=%s", recovery.GetSource())
+		})
+	}
 }

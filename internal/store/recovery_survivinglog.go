@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -82,4 +83,51 @@ func (l *survivingLog) hasInTail(position *logentry.Position) bool {
 		slices.ContainsFunc(l.entries, func(entry *logentry.Entry) bool {
 			return entry.GetSequence() == sequence+1 && bytes.HasPrefix(entry.GetPreviousHash(), hash)
 		})
+}
+
+// hasPassedWithoutWrites reports whether log lacks the entry at a committed position, and has only the shard's own entries after
+// its time. Voters that started from backups add one each second, so their history soon is the longer one.
+func (r *replica) hasPassedWithoutWrites(log *survivingLog, position *logentry.Position) (bool, error) {
+	for entry, err := range r.scanBackward(log) {
+		switch {
+		case err != nil:
+			return false, err
+		case entry.GetCommitTime() <= position.GetCommitTime():
+			return entry.GetCommitTime() < position.GetCommitTime(), nil
+		case entry.GetPrincipal() != "" || slices.ContainsFunc(entry.GetOperations(), func(operation *logentry.OperationRecord) bool {
+			return operation.GetType() != logentry.OperationType_OPERATION_TYPE_SWEEP
+		}):
+			return false, nil
+		}
+	}
+	return false, nil
+}
+
+// scanBackward yields the entries of log and then the applied ones, newest first, as far as the Raft log has them.
+func (r *replica) scanBackward(log *survivingLog) iter.Seq2[*logentry.Entry, error] {
+	return func(yield func(*logentry.Entry, error) bool) {
+		for _, entry := range slices.Backward(log.entries) {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+		for index := log.applied.GetIndex(); index >= r.getFirstIndex(); index-- {
+			var proposal *storepb.Proposal
+			raftEntries, err := r.raft.ReadRetiredEntries(index, index+1, 0)
+			if errors.Is(err, multiraft.ErrCompacted) || err == nil && len(raftEntries) == 0 {
+				return
+			} else if err == nil {
+				proposal, err = decodeAppliedProposal(log.applied, raftEntries[0])
+			}
+			if err != nil {
+				yield(nil, fmt.Errorf("read log: shard=%d index=%d: %w", r.shard, index, err))
+				return
+			}
+			for _, encoded := range slices.Backward(proposal.GetEntries()) {
+				if !yield(logentry.Decode(encoded)) {
+					return
+				}
+			}
+		}
+	}
 }
