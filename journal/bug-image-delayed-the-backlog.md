@@ -19,4 +19,5 @@ Stores of 61c3ceb4 cannot show their lineage alone, so with them the image still
 **The first reproduction no longer applies.** It required the newest 60% of the budget to be archived, because a full store used to discard its oldest entries. A full store now
 [keeps the oldest](backlog-across-voters.md#which-entries-a-full-store-gives-up), which are restorable, and the tail of its log. In one run of that case with both changes, the copies
 archived sequences 5 to 72 and everything from 1,072 on, including all writes after their return. But 286 of the last 384 writes before the return were in the permanent gap, and
-by the new rule the stores had discarded them before it. That last part was inferred from the sequences, and not read from the stores.
+by the new rule the stores had discarded them before it. A later run listed the stores' saved files before the return: 5 to 38 on two stores, and 70 to 103 on the third, beside 2 MiB of log on each.
+Every copy archived exactly those and the log's tail. The 108 MiB of that outage exceed the three budgets of 10 MiB, so nothing that fitted was lost.

@@ -32,5 +32,16 @@ could precede all those that freed it.
 **Cost.** None above the minimum. Below it, a job scans the rest of its range twice more, and sends twice the documents that replace live ones. The early pass needs every member at
 format level 6.
 
-**What can still wait.** Within one account, a token's enlarged document shrinks only after the steps before it, so it is stuck behind one that grows. And documents above 1 KiB replace
-nothing while the disks are below half of the minimum even after all removals.
+## The rest of it
+
+**Found by** a model-run review of that fix. The pass applied only a prefix of each account's steps, so enlarged documents of tokens were stuck behind any step of their account that needed space. And no document
+above 1 KiB was replaced below half of the minimum, where a flood can leave the disks.
+
+**Fix.** A token's document grants nothing, so the pass shrinks it in any order, and the account's cursor covers only the removals and the account's own step. When the job's cursor arrives, the token has a revision
+after the fence. It is not reported as a kept write if its document equals the target's. A marker row for each token would say the same, with one more write each. The pass may take the disks down to an eighth of the minimum.
+
+The same review found the opposite fault: batches of small steps were never refused, so recreating millions of tokens could fill a disk. They now stop at that eighth, unless they belong to the early pass.
+
+**Tests.** `TestRestoreOnALowDiskShrinksTheTokensOfAGrowingAccount` runs processes, and `TestEarlyPassShrinksTokenDocumentsBehindStepsThatNeedSpace` compares the report with that of an ordinary job.
+
+**Cost.** After an early pass, a client's write that gives a token its target document is no longer listed as kept.

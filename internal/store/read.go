@@ -60,6 +60,12 @@ func (s *Store) readRecords(ctx context.Context, request *nodepb.ReadRequest) (r
 	if err := s.checkHistoryComplete(request.GetShard()); err != nil {
 		return nil, err
 	}
+	// No grant precedes a stale read, and the idle entries of a rolled-back shard make it look recent.
+	if request.GetStale() {
+		if err := s.checkColdStartEnded(request.GetShard()); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.waitForSequence(ctx, request.GetShard(), request.GetMinimumSequence()); err != nil {
 		return nil, err
 	}

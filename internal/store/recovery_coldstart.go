@@ -61,29 +61,30 @@ func (s *Store) hideTermDuringWait(shard uint32, term uint64) uint64 {
 	return term
 }
 
-// checkColdStartEnded returns UNAVAILABLE unless the store leads the shard with a proven history.
+// checkColdStartEnded returns UNAVAILABLE while the replica is in its wait, or the history of its term is unproven.
 func (s *Store) checkColdStartEnded(shard uint32) error {
 	if err := s.checkOwnWaitEnded(shard); err != nil {
 		return err
 	}
-	if found := s.getReplica(shard); found == nil || !found.isLeadershipProven() {
+	if found := s.getReplica(shard); found == nil || !found.isTermProven() {
 		return status.Errorf(codes.Unavailable, "shard=%d has too few voters that were compared with the vault", shard)
 	}
 	return nil
 }
 
-// isLeadershipProven reports whether a quorum had ended its waits at some time in the term that the replica leads. Voters that
-// have started from backups may otherwise have elected one that kept running but lagged.
-func (r *replica) isLeadershipProven() bool {
-	running := r.leader.Load()
-	if running == nil {
-		return false
-	} else if r.store.options.ArchiveCopyCount == 0 || r.provenTerm.Load() == running.term {
+// isTermProven reports whether a quorum had ended its waits at some time in the replica's term. A voter that kept running but
+// lagged may otherwise be the leader, or a follower, of voters that have started from backups.
+func (r *replica) isTermProven() bool {
+	if r.store.options.ArchiveCopyCount == 0 {
+		return true
+	}
+	term := r.store.host.ReadConfirmableTerm(GetGroup(r.shard))
+	if term != 0 && r.provenTerm.Load() == term {
 		return true
 	}
 	isProven := r.raft.Status().Configuration.HasQuorum(r.hasEndedWait)
 	if isProven {
-		r.provenTerm.Store(running.term)
+		r.provenTerm.Store(term)
 	}
 	return isProven
 }

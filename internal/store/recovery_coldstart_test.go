@@ -172,6 +172,8 @@ func TestColdStartRuleForTheVault(t *testing.T) {
 	require.False(t, leader.isLeadershipConfirmed(), "rule 18: confirmation by waiting voters")
 	require.Equal(t, []uint32{GetGroup(0)}, first.store.ListUnprovenGroups())
 	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "too few voters", "rule 18: write on waiting voters")
+	_, err := leader.shards.Read(newContext(t), &nodepb.ReadRequest{Stale: true})
+	require.ErrorContains(t, err, "too few voters", "rule 18: stale read beside waiting voters")
 	first.endWait(c.archived)
 	c.setEndedReport(first, c.archived)
 	leader.writeAndProbe("later")

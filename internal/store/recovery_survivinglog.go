@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -85,8 +86,8 @@ func (l *survivingLog) hasInTail(position *logentry.Position) bool {
 		})
 }
 
-// hasPassedWithoutWrites reports whether log lacks the entry at a committed position, and has only the shard's own entries after
-// its time. Voters that started from backups add one each second, so their history soon is the longer one.
+// hasPassedWithoutWrites reports whether log lacks the entry at a committed position, and has no write after
+// its time. Voters that started from backups add an idle entry each second, so their history soon is the longer one.
 func (r *replica) hasPassedWithoutWrites(log *survivingLog, position *logentry.Position) (bool, error) {
 	for entry, err := range r.scanBackward(log) {
 		switch {
@@ -94,13 +95,21 @@ func (r *replica) hasPassedWithoutWrites(log *survivingLog, position *logentry.P
 			return false, err
 		case entry.GetCommitTime() <= position.GetCommitTime():
 			return entry.GetCommitTime() < position.GetCommitTime(), nil
-		case entry.GetPrincipal() != "" || slices.ContainsFunc(entry.GetOperations(), func(operation *logentry.OperationRecord) bool {
-			return operation.GetType() != logentry.OperationType_OPERATION_TYPE_SWEEP
-		}):
+		case hasWrite(entry):
 			return false, nil
 		}
 	}
 	return false, nil
+}
+
+// hasWrite is false for the shard's own entries, and for revocations that a vault copy has sent.
+func hasWrite(entry *logentry.Entry) bool {
+	if principal := entry.GetPrincipal(); principal != "" {
+		return !strings.HasPrefix(principal, copyPrincipalPrefix)
+	}
+	return slices.ContainsFunc(entry.GetOperations(), func(operation *logentry.OperationRecord) bool {
+		return operation.GetType() != logentry.OperationType_OPERATION_TYPE_SWEEP
+	})
 }
 
 // scanBackward yields the entries of log and then the applied ones, newest first, as far as the Raft log has them.

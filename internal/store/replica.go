@@ -53,7 +53,7 @@ type replica struct {
 	isOffChain atomic.Bool
 	// coldStartWait is set from startColdStartWait until the replica has proved its history.
 	coldStartWait atomic.Pointer[coldStartWait]
-	// provenTerm is the last term for which isLeadershipProven has returned true.
+	// provenTerm is the last term for which isTermProven has returned true.
 	provenTerm atomic.Uint64
 
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.

@@ -41,7 +41,7 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListEv
 		page.Gap, page.ThroughTime = describeGap(shard, extent.GetAfter()), extent.GetAfter().GetCommitTime()
 		return page, nil
 	}
-	r := &pageReader{shard: shard, request: request, filter: normalizeFilter(request.GetFilter()), extent: extent, page: page, deadline: time.Now().Add(maxPageDuration)}
+	r := &pageReader{shard: shard, cursor: shard.NewEntryCursor(), request: request, filter: normalizeFilter(request.GetFilter()), extent: extent, page: page, deadline: time.Now().Add(maxPageDuration)}
 	return page, r.readThrough(ctx, min(request.GetEndTime(), extent.GetLast().GetCommitTime()))
 }
 
@@ -72,6 +72,7 @@ func describeGap(shard *history.Shard, last *logentry.Position) *vaultv1.Gap {
 
 // pageReader extends a page within one extent.
 type pageReader struct {
+	cursor   *history.EntryCursor
 	shard    *history.Shard
 	request  *vaultv1.ListEventsRequest
 	filter   *vaultv1.EventFilter
@@ -197,7 +198,7 @@ func (r *pageReader) readFrame(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := r.shard.ReadEntries(ctx, sequence+1)
+	encoded, err := r.cursor.ReadEntries(ctx, sequence+1)
 	for index := 0; err == nil && index < len(encoded); index++ {
 		var entry *logentry.Entry
 		entry, err = logentry.Decode(encoded[index])
