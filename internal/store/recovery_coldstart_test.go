@@ -111,8 +111,8 @@ func requireWaitingLeader(t *testing.T, leader *testNode) {
 	_, logTail := leader.store.readLog(0)
 	require.Nil(t, logTail, "rule 18: probe")
 	_, err := leader.shards.Read(newContext(t), &nodepb.ReadRequest{Stale: true})
-	require.ErrorContains(t, err, "compared with the vault", "rule 18: read")
-	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "compared with the vault", "rule 18: write")
+	require.ErrorContains(t, err, "no replica on this store that was compared", "rule 18: read")
+	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "no replica on this store that was compared", "rule 18: write")
 	require.Zero(t, leader.store.ReadConfirmableTerm(0)+leader.store.ConfirmTerm(0), "rule 18: local store")
 	_, err = leader.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
 		return registry.Outcome{NeedsNoEntry: true}, nil
