@@ -61,7 +61,7 @@ func TestReadAheadKeepsTheOrderAndItsWindow(t *testing.T) {
 func TestStoppedReadAheadCancelsItsLoads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var runningCount atomic.Int64
-		for range ReadAhead(t.Context(), countTo(20, nil), Window[int]{MaxCount: 4}, func(ctx context.Context, input int) (int, error) {
+		for _, err := range ReadAhead(t.Context(), countTo(20, nil), Window[int]{MaxCount: 4}, func(ctx context.Context, input int) (int, error) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
 			if input > 0 {
@@ -69,6 +69,7 @@ func TestStoppedReadAheadCancelsItsLoads(t *testing.T) {
 			}
 			return input, nil
 		}) {
+			require.NoError(t, err)
 			synctest.Wait()
 			break
 		}
