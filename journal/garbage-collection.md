@@ -48,7 +48,7 @@ gone, a mark phase still took 51 and 52 ms. It follows the 3,300 connections, wh
 
 ### A headroom that follows the load
 
-What remains is to collect less often. After each cycle a node computes the headroom with which mark phases would have taken 0.5% of the time. It stays between `heap_headroom` and four times that, and below a sixteenth of the memory limit.
+This design lost. It is the commit "Grow a node's heap headroom while collections take much of the time". To collect less often, after each cycle a node computes the headroom with which mark phases would have taken 0.5% of the time. It stays between `heap_headroom` and four times that, and below a sixteenth of the memory limit.
 
 | Option | Verdict |
 |---|---|
@@ -74,6 +74,20 @@ waits of the nodes' input followed their cores and not their variant: the p99 wa
 trace above, which shows what each collection does.
 
 This moves collections out of the p99, not out of the p99.9, and it costs a busy node up to 768 MiB. A run of a few seconds now contains one collection or none, so it says little about them.
+
+A later comparison ran on a 32-vCPU AMD EPYC virtual machine without other work: three alternating runs of 20 s after 8 s of warm-up, with 150,000 checks and 5,000 writes per second.
+
+| Measure | Fixed | Growing |
+|---|---|---|
+| Check p99, ms | 5.6; 13.1; 12.4 | 20.4; 35.1; 21.2 |
+| Median of the seconds' p99s, ms | 5.0; 5.5; 4.8 | 8.9; 7.0; 6.1 |
+| Revocation p99, ms | 9.9; 12.3; 10.4 | 15.0; 14.8; 13.4 |
+| The servers' cores | 12.3; 12.5; 12.4 | 12.3; 12.1; 12.1 |
+| A node's resident memory, MB | 720; 720; 716 | 1,306; 1,369; 1,498 |
+| The generator's lag p99, ms | 0.5; 6.4; 5.5 | 13.4; 26.2; 7.2 |
+| Seconds for which the vCPUs waited for the host | 8; 13; 2 | 35; 32; 3 |
+
+The growing headroom saved at most 2% of the CPU, doubled the memory, and had the worse p99 in every pair. The host disturbed its runs more, so it is not shown to be slower either. It was removed.
 
 ### Huge pages
 

@@ -34,7 +34,7 @@ leases and exits with code 0.`,
 			if err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			defer memory.TuneHeapForLoad(int(configuration.HeapHeadroom))()
+			defer memory.TuneHeap(int(configuration.HeapHeadroom))()
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			go memory.FollowLimit(ctx, func(limitBytes int64) { budget.SetAvailableBytes(configuration.ComputeRequestMemory(limitBytes)) })

@@ -26,27 +26,16 @@ const (
 // is larger, until stop is called. With the runtime's default, a process with a small live heap collects many times a
 // second, and each collection delays the requests in progress. GOMEMLIMIT still applies, and an explicit GOGC
 // turns this off.
-func TuneHeap(headroomBytes int) (stop func()) { return tuneHeap(headroomBytes, headroomBytes) }
-
-// TuneHeapForLoad is TuneHeap with a headroom that grows from minHeadroomBytes while collections take a noticeable share of the time.
-func TuneHeapForLoad(minHeadroomBytes int) (stop func()) {
-	return tuneHeap(minHeadroomBytes, computeMaxHeadroom(minHeadroomBytes, readRuntimeLimit()))
-}
-
-// readRuntimeLimit is ReadLimit that also respects GOMEMLIMIT.
-func readRuntimeLimit() int64 { return min(ReadLimit(), debug.SetMemoryLimit(-1)) }
-
-func tuneHeap(minHeadroomBytes, maxHeadroomBytes int) (stop func()) {
+func TuneHeap(headroomBytes int) (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	pages := reserveHeapPages(computeReservedBytes(minHeadroomBytes, maxHeadroomBytes, readRuntimeLimit()))
+	pages := reserveHeapPages(computeReservedBytes(headroomBytes, min(ReadLimit(), debug.SetMemoryLimit(-1))))
 	pages.followSize(readHeapBytes())
 	runtime.GC()
 	ctx, cancel := context.WithCancel(context.Background())
 	var adjuster sync.WaitGroup
-	current := &headroom{byteCount: minHeadroomBytes, minBytes: minHeadroomBytes, maxBytes: maxHeadroomBytes, previous: readCollectorTotals()}
-	adjuster.Go(func() { keepHeadroom(ctx, current, pages) })
+	adjuster.Go(func() { keepHeadroom(ctx, headroomBytes, pages) })
 	return func() {
 		cancel()
 		adjuster.Wait()
@@ -71,7 +60,7 @@ func PrefaultHeap(byteCount int) {
 	runtime.GC()
 }
 
-func keepHeadroom(ctx context.Context, target *headroom, pages *heapPages) {
+func keepHeadroom(ctx context.Context, headroomBytes int, pages *heapPages) {
 	defer debug.SetGCPercent(defaultPercent)
 	ticker := clock.NewTicker(adjustmentInterval)
 	defer ticker.Stop()
@@ -82,9 +71,8 @@ func keepHeadroom(ctx context.Context, target *headroom, pages *heapPages) {
 		for _, sample := range samples {
 			liveBytes += int(sample.Value.Uint64())
 		}
-		target.observe(readCollectorTotals(), runtime.GOMAXPROCS(0))
 		// A change stops the world, so small ones are skipped.
-		if percent := computePercent(target.byteCount, liveBytes); percent*5 < current*4 || percent*4 > current*5 {
+		if percent := computePercent(headroomBytes, liveBytes); percent*5 < current*4 || percent*4 > current*5 {
 			debug.SetGCPercent(percent)
 			current = percent
 		}

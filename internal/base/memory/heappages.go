@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A process maps its largest headroom in advance, and liveHeadroomCount times the least for its live heap, but at most
-	// 1/reservedLimitDivisor of its memory limit, because a limit on data or address space counts untouched pages too.
-	liveHeadroomCount    = 2
-	reservedLimitDivisor = 8
+	// A process maps reservedHeadroomCount times its headroom in advance, but at most 1/reservedLimitDivisor of its memory limit,
+	// because a limit on data or address space counts untouched pages too.
+	reservedHeadroomCount = 3
+	reservedLimitDivisor  = 8
 )
 
 // heapPages keeps huge pages on the part of the heap that the runtime retains. In a virtual machine they halve the time of
@@ -21,8 +21,8 @@ type heapPages struct {
 	reservedBytes, advisedBytes int
 }
 
-func computeReservedBytes(minHeadroomBytes, maxHeadroomBytes int, limitBytes int64) int {
-	return max(maxHeadroomBytes, int(min(int64(maxHeadroomBytes)+liveHeadroomCount*int64(minHeadroomBytes), limitBytes/reservedLimitDivisor)))
+func computeReservedBytes(headroomBytes int, limitBytes int64) int {
+	return max(headroomBytes, int(min(reservedHeadroomCount*int64(headroomBytes), limitBytes/reservedLimitDivisor)))
 }
 
 // reserveHeapPages makes the runtime map byteCount bytes now, because a new mapping has no advice. The allocations are never touched,

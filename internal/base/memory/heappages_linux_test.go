@@ -43,6 +43,6 @@ func TestHugePagesFollowTheHeapWithinTheReservedRange(t *testing.T) {
 
 func TestReservedRangeRespectsTheMemoryLimit(t *testing.T) {
 	for limitBytes, expectedBytes := range map[int64]int{0: 256 << 20, 1 << 30: 256 << 20, 4 << 30: 512 << 20, 64 << 30: 768 << 20} {
-		require.Equal(t, expectedBytes, computeReservedBytes(256<<20, 256<<20, limitBytes), "limit_bytes=%d", limitBytes)
+		require.Equal(t, expectedBytes, computeReservedBytes(256<<20, limitBytes), "limit_bytes=%d", limitBytes)
 	}
 }
