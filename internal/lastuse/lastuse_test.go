@@ -174,11 +174,13 @@ func TestUseThatAFullDiskLostIsUnknownAfterARestart(t *testing.T) {
 }
 
 func TestFileStaysBoundedUnderShortLivedTokens(t *testing.T) {
+	const maxRecordCount = 1 << 16
+	limitMemory(t)
 	f := newFixture(t)
 	kept := f.generateID(1000 * time.Hour)
 	f.useToken(kept)
 	for range 8 {
-		for range minRewriteCount / 2 {
+		for range maxRecordCount / 2 {
 			f.tracker.Record(new(f.generateID(time.Minute)), f.now.UnixNano())
 		}
 		f.reportUses()
@@ -187,7 +189,7 @@ func TestFileStaysBoundedUnderShortLivedTokens(t *testing.T) {
 	}
 	file, err := f.disks[1].Stat("uses/0")
 	require.NoError(t, err)
-	require.LessOrEqual(t, file.Size(), int64(minRewriteCount*recordSize))
+	require.LessOrEqual(t, file.Size()+f.services[1].getTable(0).older.getSize(), int64(maxRecordCount*recordSize))
 	f.services[2], f.services[3] = nil, nil
 	f.startStores(1)
 	require.False(t, f.readUse(kept).LastTime.IsZero())

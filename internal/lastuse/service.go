@@ -27,7 +27,7 @@ const (
 // ServiceOptions configure a store's Service.
 type ServiceOptions struct {
 	FS vfs.FS
-	// Directory gets one file for each shard.
+	// Directory gets the files of each shard.
 	Directory string
 	StoreID   uint64
 	Topology  *topology.Cache
@@ -58,7 +58,7 @@ func (s *Service) Run(ctx context.Context) {
 			err = errors.Join(err, s.maintainTable(uint32(shard), slices.Contains(current.GetShards()[shard].GetStoreIds(), s.options.StoreID)))
 		}
 		if err != nil {
-			s.options.Logger.Warn("last uses are kept only in memory", "error", err)
+			s.options.Logger.Warn("last uses cannot be saved, and become unknown once they exceed their memory", "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -86,7 +86,7 @@ func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
 		if s.tables.Delete(shard); opened != nil {
 			_ = opened.close() // Its files are removed.
 		}
-		_ = fileSystem.Remove(path + stateFileSuffix) // It is void without the records.
+		_, _ = fileSystem.Remove(path+stateFileSuffix), fileSystem.RemoveAll(path+runDirectorySuffix) // They are void without the file.
 		if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -94,7 +94,7 @@ func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
 	}
 	var err error
 	if opened == nil {
-		opened, err = openTable(fileSystem, path, now.UnixNano()), fileSystem.MkdirAll(s.options.Directory, 0o700)
+		opened, err = openTable(fileSystem, path, int(s.options.Topology.Get().GetShardCount()), s.options.ReadTime), fileSystem.MkdirAll(s.options.Directory, 0o700)
 		s.tables.Store(shard, opened)
 	}
 	opened.mutex.Lock()
@@ -103,7 +103,7 @@ func (s *Service) maintainTable(shard uint32, hasReplica bool) error {
 		return isMember
 	}, now.UnixNano())
 	opened.mutex.Unlock()
-	return errors.Join(err, opened.rewriteIfDue(uint32(now.Add(-expiryMargin).Unix())))
+	return errors.Join(err, opened.maintain(uint32(now.Add(-expiryMargin).Unix())))
 }
 
 func (s *Service) getTable(shard uint32) *table {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -23,39 +24,50 @@ const (
 	// A file of version 1 has its start time in those 4 bytes, as a Unix second, and no state file.
 	version1FileMagic = "tessaly-use1"
 	stateFileSuffix   = ".state"
-	// minRewriteCount is the fewest appended records after which a table rewrites its file.
-	minRewriteCount = 1 << 16
+	// recentBudgetBytes bounds the uses that all tables have in memory, each of which takes up to bytesPerRecentUse.
+	recentBudgetBytes = 24 << 20
+	bytesPerRecentUse = 40
 )
 
-// table holds one shard's last uses in memory. It appends them to a file without syncing it.
+// table holds one shard's last uses. The recent ones are in memory, and are appended to a file without syncing it. The others are
+// in runs on the disk.
 type table struct {
 	fileSystem vfs.FS
 	path       string
+	shardCount int
+	readTime   func() time.Time
 
 	mutex    sync.Mutex
 	coverage coverage
 	// isClosed makes the table refuse reports.
 	isClosed bool
 	uses     map[uint64]use
-	// file is nil while the file lacks some uses.
+	older    *runSet
+	// minExpiry is the argument of maintain.
+	minExpiry uint32
+	// file is nil while the file lacks some of uses.
 	file vfs.File
-	// rewriteCountdown is the number of further records after which rewriteIfDue acts.
-	rewriteCountdown int
+	// appendedCount is the number of records since the last rewrite.
+	appendedCount int
 }
 
-// openTable starts the tracking at now, in Unix nanoseconds, unless path has a table that was closed in order.
-func openTable(fileSystem vfs.FS, path string, now int64) *table {
-	t := &table{fileSystem: fileSystem, path: path, uses: map[uint64]use{}, coverage: coverage{reporters: map[string]*nodepb.UseReporter{}}}
-	state := new(nodepb.UseTableState)
+// openTable starts the tracking at the present time, unless path has a table that was closed in order.
+func openTable(fileSystem vfs.FS, path string, shardCount int, readTime func() time.Time) *table {
+	t := &table{
+		fileSystem: fileSystem, path: path, shardCount: shardCount, readTime: readTime, uses: map[uint64]use{},
+		older: openRunSet(fileSystem, path+runDirectorySuffix), coverage: coverage{reporters: map[string]*nodepb.UseReporter{}},
+	}
+	state, runSize := new(nodepb.UseTableState), t.older.getSize()
 	stateErr := takeState(fileSystem, path+stateFileSuffix, state)
 	switch header, size, err := t.loadFile(); {
 	case err == nil && bytes.HasPrefix(header, []byte(version1FileMagic)):
-		t.coverage.startTime = time.Unix(int64(binary.BigEndian.Uint32(header[len(version1FileMagic):])), 0).UnixNano()
-	case err == nil && stateErr == nil && size == state.FileSize:
-		t.coverage.startTime, t.coverage.maxReplicaCount = state.StartTime, int(state.MaxReplicaCount)
+		t.coverage.recordLoss(time.Unix(int64(binary.BigEndian.Uint32(header[len(version1FileMagic):])), 0).UnixNano())
+	case err == nil && stateErr == nil && size+runSize == state.FileSize:
+		t.coverage.recordLoss(state.StartTime)
+		t.coverage.maxReplicaCount = int(state.MaxReplicaCount)
 		maps.Copy(t.coverage.reporters, state.Reporters)
 	default:
-		t.coverage.startTime = now
+		t.coverage.recordLoss(readTime().UnixNano())
 	}
 	return t
 }
@@ -67,7 +79,7 @@ func (t *table) loadFile() (header []byte, size int64, err error) {
 		return nil, 0, err
 	}
 	defer file.Close()
-	reader, header, buffer := bufio.NewReaderSize(file, 1<<16), make([]byte, recordSize), make([]byte, recordSize)
+	reader, header, buffer := bufio.NewReaderSize(file, ioBufferSize), make([]byte, recordSize), make([]byte, recordSize)
 	if _, err := io.ReadFull(reader, header); err != nil || !slices.Contains([]string{fileMagic, version1FileMagic}, string(header[:len(fileMagic)])) {
 		return nil, 0, fmt.Errorf("path=%s has no header", t.path)
 	}
@@ -78,8 +90,15 @@ func (t *table) loadFile() (header []byte, size int64, err error) {
 		} else if err != nil {
 			return nil, 0, err
 		}
-		t.addRecord(decodeRecord(buffer))
+		if t.addRecord(decodeRecord(buffer)); len(t.uses) >= t.getRecentLimit() {
+			_ = t.spillLocked() // It has recorded the loss.
+		}
 	}
+}
+
+// getRecentLimit returns the number of records at which they leave the memory.
+func (t *table) getRecentLimit() int {
+	return int(budget.ScaleLimit(recentBudgetBytes)) / bytesPerRecentUse / t.shardCount
 }
 
 func (t *table) addRecord(added record) {
@@ -96,7 +115,11 @@ func (t *table) addRecordsLocked(encoded []byte) {
 	for offset := 0; offset < len(encoded); offset += recordSize {
 		t.addRecord(decodeRecord(encoded[offset:]))
 	}
-	if t.rewriteCountdown -= len(encoded) / recordSize; t.file != nil {
+	if t.appendedCount += len(encoded) / recordSize; max(t.appendedCount, len(t.uses)) >= t.getRecentLimit() {
+		_ = t.rewriteLocked() // The next call of maintain repeats it.
+		return
+	}
+	if t.file != nil {
 		// A vfs.File may change the buffer that it is given.
 		if _, err := t.file.Write(bytes.Clone(encoded)); err == nil {
 			return
@@ -108,52 +131,73 @@ func (t *table) addRecordsLocked(encoded []byte) {
 // discardFileLocked removes a file that lacks some uses, so that a restart does not report their tokens as unused.
 func (t *table) discardFileLocked() {
 	t.closeFileLocked()
-	_, _ = t.fileSystem.Remove(t.path+".tmp"), t.fileSystem.Remove(t.path)
+	_ = t.fileSystem.Remove(t.path)
 }
 
+// readUseTimesLocked takes whole records. A run that cannot be read counts as a loss.
 func (t *table) readUseTimesLocked(encoded []byte) (useTimes []uint32) {
-	for offset := 0; offset < len(encoded); offset += recordSize {
-		useTimes = append(useTimes, t.uses[decodeRecord(encoded[offset:]).key].time)
+	var keys []uint64
+	for each := range slices.Chunk(encoded, recordSize) {
+		key := decodeRecord(each).key
+		keys, useTimes = append(keys, key), append(useTimes, t.uses[key].time)
+	}
+	if t.older.raiseUseTimes(keys, useTimes) != nil {
+		t.coverage.recordLoss(t.readTime().UnixNano())
 	}
 	return useTimes
 }
 
-// rewriteIfDue drops the tokens that expired before the Unix second now, and replaces the file with one record for each other
-// token.
-func (t *table) rewriteIfDue(now uint32) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.file != nil && t.rewriteCountdown > 0 {
-		return nil
+// spillLocked moves the recent uses to a run. After an error they stay only while they are within their limit.
+func (t *table) spillLocked() error {
+	err := t.older.addUses(t.uses, t.minExpiry)
+	if err != nil {
+		if errors.Is(err, errUnreadableRun) {
+			t.coverage.recordLoss(t.readTime().UnixNano())
+		}
+		if len(t.uses) < t.getRecentLimit() {
+			return err
+		}
+		for _, dropped := range t.uses {
+			// A gateway reports no further use within the resolution.
+			t.coverage.recordLoss(time.Unix(int64(dropped.time), 0).Add(Resolution).UnixNano())
+		}
 	}
+	t.uses = map[uint64]use{}
+	return err
+}
+
+// rewriteLocked moves the recent uses to a run, and starts an empty file.
+func (t *table) rewriteLocked() (err error) {
 	t.closeFileLocked()
-	if err := t.rewriteLocked(now); err != nil {
+	t.appendedCount = 0
+	if err = t.spillLocked(); err == nil {
+		err = t.createFileLocked()
+	}
+	if err != nil {
 		t.discardFileLocked()
 		return fmt.Errorf("rewrite path=%s: %w", t.path, err)
 	}
-	t.rewriteCountdown = max(len(t.uses), minRewriteCount)
 	return nil
 }
 
-func (t *table) rewriteLocked(now uint32) (err error) {
-	if t.file, err = t.fileSystem.Create(t.path+".tmp", vfs.WriteCategoryUnspecified); err != nil {
-		t.file = nil
+func (t *table) createFileLocked() error {
+	file, err := t.fileSystem.Create(t.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	// The writer keeps its first error for Flush.
-	writer := bufio.NewWriterSize(t.file, 1<<16)
-	_, _ = writer.Write(binary.BigEndian.AppendUint32([]byte(fileMagic), 0))
-	for key, last := range t.uses {
-		if uint32(last.expiry) < now {
-			delete(t.uses, key)
-		} else {
-			_, _ = writer.Write(record{key, last}.appendTo(writer.AvailableBuffer()))
-		}
+	t.file = file
+	_, err = file.Write(binary.BigEndian.AppendUint32([]byte(fileMagic), 0))
+	return err
+}
+
+// maintain replaces a missing file. From now on, merges drop the tokens that expired before the Unix second minExpiry.
+func (t *table) maintain(minExpiry uint32) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.minExpiry = minExpiry; t.file != nil {
+		return nil
 	}
-	if err := errors.Join(writer.Flush(), t.file.Sync()); err != nil {
-		return err
-	}
-	return t.fileSystem.Rename(t.path+".tmp", t.path)
+	return t.rewriteLocked()
 }
 
 // close saves the state, if the file has every use.
@@ -169,7 +213,8 @@ func (t *table) close() error {
 		return err
 	}
 	return saveState(t.fileSystem, t.path+stateFileSuffix, &nodepb.UseTableState{
-		StartTime: t.coverage.startTime, Reporters: t.coverage.reporters, FileSize: info.Size(), MaxReplicaCount: uint32(t.coverage.maxReplicaCount),
+		StartTime: t.coverage.startTime, Reporters: t.coverage.reporters, FileSize: info.Size() + t.older.getSize(),
+		MaxReplicaCount: uint32(t.coverage.maxReplicaCount),
 	})
 }
 
