@@ -128,6 +128,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 	c.output.shrunk.L, c.unstarted = &c.mutex, c.firstUnstarted[:0]
 	c.socket.handshake.Begin(server.options.Limiter)
 	c.socket.SetPoller(server.poller, c.readFrames)
+	c.socket.SetGroup(func() string { return c.socket.ticket.GetPrincipal() })
 	return c
 }
 

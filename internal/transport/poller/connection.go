@@ -69,6 +69,9 @@ type Connection struct {
 	writerCount                       int
 
 	localAddress, remoteAddress net.Addr
+	// getGroup is set by SetGroup. The poller's mutex guards group, which is its last result.
+	getGroup func() string
+	group    string
 }
 
 // NewConnection wraps socket, which must not be used otherwise.
@@ -83,6 +86,10 @@ func (c *Connection) SetPoller(poller *Poller, resume func()) { c.poller, c.resu
 // SetUrgent lets the connection's input pass that of the others. It must precede SuggestDetach, and suits only a trusted peer
 // whose messages are small.
 func (c *Connection) SetUrgent() { c.isUrgent = true }
+
+// SetGroup names the connections that share their turns while they have bulk input. It must precede SuggestDetach, and
+// getGroup must not block.
+func (c *Connection) SetGroup(getGroup func() string) { c.getGroup = getGroup }
 
 // GetInputTime returns the result of ReadClock since which the input of the last read has waited for its turn, or an earlier
 // one. It returns the present time if the connection is attached.
@@ -234,13 +241,10 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 func (c *Connection) readDetached(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
-	} else if !c.mayHaveInput {
-		return 0, ErrNoInput
 	} else if c.byteCount >= maxBytesPerTurn && c.isAtBoundary {
-		now := ReadClock()
-		c.age.interruptTurn(now, func() int { return countUnreadBytes(c.fileDescriptor) })
-		c.poller.requeueInput(c.fileDescriptor, now)
-		c.mayHaveInput = false
+		c.endBulkTurn()
+	}
+	if !c.mayHaveInput {
 		return 0, ErrNoInput
 	}
 	count, err := nonblocking.Receive(uintptr(c.fileDescriptor), buffer)
@@ -258,6 +262,19 @@ func (c *Connection) readDetached(buffer []byte) (int, error) {
 		c.mayHaveInput = true
 		return 0, os.NewSyscallError("read", err)
 	}
+}
+
+// endBulkTurn requires the mutex.
+func (c *Connection) endBulkTurn() {
+	now, group := ReadClock(), ""
+	if c.mayHaveInput {
+		c.age.interruptTurn(now, func() int { return countUnreadBytes(c.fileDescriptor) })
+	}
+	if c.getGroup != nil {
+		group = c.getGroup()
+	}
+	c.poller.endBulkTurn(c, group, now)
+	c.mayHaveInput, c.byteCount = false, 0
 }
 
 // Write must not be called concurrently with itself.

@@ -11,6 +11,7 @@ package poller
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -75,6 +76,8 @@ type slot struct {
 	isQueued bool
 	// hasEnded is true if the input ends with an error or end of file, for which no further event follows.
 	hasEnded bool
+	// bulkUnitCount is the input of the last turn in bulkUnitBytes, or zero if that was less than maxBytesPerTurn.
+	bulkUnitCount uint16
 }
 
 // event says that a connection may have input.
@@ -134,6 +137,19 @@ func (p *Poller) IsBusy() bool {
 	return p.runnerCount > 1 && 2*p.runnerCount >= p.processorCount
 }
 
+// IsSaturated reports whether runners occupy three quarters of the processors.
+func (p *Poller) IsSaturated() bool {
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isSaturated()
+}
+
+// isSaturated requires the mutex.
+func (p *Poller) isSaturated() bool { return p.runnerCount >= p.processorCount-p.processorCount/4 }
+
 // addConnection reports whether events of fileDescriptor will reach connection.
 func (p *Poller) addConnection(fileDescriptor int, connection *Connection) bool {
 	p.mutex.Lock()
@@ -172,25 +188,33 @@ func (p *Poller) queueTasks(fileDescriptor int) {
 // isQueueLong requires the mutex.
 func (p *Poller) isQueueLong() bool { return p.queue.length > maxTurnsPerRunner*p.runnerCount }
 
-// requeueInput gives a connection that has not read all of its input another turn.
-func (p *Poller) requeueInput(fileDescriptor int, now time.Duration) {
+// endBulkTurn makes the connection's next input wait among that of its group. It queues that turn if input may be left.
+func (p *Poller) endBulkTurn(connection *Connection, group string, now time.Duration) {
 	p.mutex.Lock()
 	defer p.unlock()
-	p.queueInput(event{fileDescriptor: fileDescriptor}, now)
-	p.requestRunnerIfIdle()
+	p.slots[connection.fileDescriptor].bulkUnitCount = uint16(min(connection.byteCount/bulkUnitBytes, math.MaxUint16))
+	if connection.group = group; connection.mayHaveInput {
+		p.queueInput(event{fileDescriptor: connection.fileDescriptor}, now)
+		p.requestRunnerIfIdle()
+	}
 }
 
 // queueInput requires the mutex. An event that was collected before its file descriptor was reused reaches the wrong
 // connection, and only causes reads that find nothing.
 func (p *Poller) queueInput(ready event, now time.Duration) {
-	slot, class := &p.slots[ready.fileDescriptor], priorityInput
+	slot := &p.slots[ready.fileDescriptor]
 	if slot.hasEnded = slot.hasEnded || ready.hasEnded; slot.isQueued {
 		return
 	}
-	if slot.isQueued = true; slot.isUrgent {
-		class = priorityUrgent
+	added := turn{fileDescriptor: ready.fileDescriptor, readyTime: now, hasInput: true, bulkUnitCount: slot.bulkUnitCount}
+	switch slot.isQueued, slot.bulkUnitCount = true, 0; {
+	case slot.isUrgent:
+		p.queue.add(priorityUrgent, added)
+	case added.bulkUnitCount > 0:
+		p.queue.addBulk(slot.connection.group, added)
+	default:
+		p.queue.add(priorityInput, added)
 	}
-	p.queue.add(class, turn{fileDescriptor: ready.fileDescriptor, readyTime: now, hasInput: true})
 }
 
 // requestRunnerIfIdle requires the mutex. A runner that is not waiting looks at the queue before it does.

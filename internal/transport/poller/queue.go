@@ -17,17 +17,26 @@ const (
 // maxTaskDelay is the wait from which tasks precede input, so the backlog of an overload stays in the kernel.
 const maxTaskDelay = time.Millisecond
 
+// bulkUnitBytes of input take about as long as a turn with one small request.
+const bulkUnitBytes = 1 << 10
+
 // turn lets a connection run its tasks, and also read if hasInput is true.
 type turn struct {
 	fileDescriptor int
 	readyTime      time.Duration
 	hasInput       bool
+	// bulkUnitCount is slot.bulkUnitCount.
+	bulkUnitCount uint16
 }
 
-// turnQueue is first in, first out within each priority. The zero value is empty.
+// turnQueue is first in, first out within each priority. Bulk input gets as much time as the other input, so a small request
+// does not wait for a turn of every busy connection. The zero value is empty.
 type turnQueue struct {
-	rings  [priorityCount]turnRing
-	length int
+	rings [priorityCount]turnRing
+	bulk  bulkQueue
+	// bulkDelay is the number of turns of priorityInput that may precede the next bulk turn.
+	bulkDelay int
+	length    int
 }
 
 type turnRing struct {
@@ -37,38 +46,59 @@ type turnRing struct {
 }
 
 func (q *turnQueue) add(class priority, added turn) {
-	ring := &q.rings[class]
-	if ring.length == len(ring.turns) {
-		grown := make([]turn, max(2*len(ring.turns), 16))
-		copy(grown[copy(grown, ring.turns[ring.first:]):], ring.turns[:ring.first])
-		ring.turns, ring.first = grown, 0
-	}
-	ring.turns[(ring.first+ring.length)&(len(ring.turns)-1)] = added
-	ring.length++
+	q.rings[class].add(added)
+	q.length++
+}
+
+func (q *turnQueue) addBulk(group string, added turn) {
+	q.bulk.add(group, added)
 	q.length++
 }
 
 // take requires a queue that is not empty.
 func (q *turnQueue) take(now time.Duration) turn {
-	ring := &q.rings[priorityUrgent]
-	if ring.length == 0 {
-		if ring = &q.rings[priorityInput]; ring.length == 0 || q.rings[priorityTasks].getAge(now) >= maxTaskDelay {
-			ring = &q.rings[priorityTasks]
-		}
-	}
-	taken := ring.turns[ring.first]
-	ring.first = (ring.first + 1) & (len(ring.turns) - 1)
-	ring.length--
 	q.length--
-	return taken
+	input, hasBulk := &q.rings[priorityInput], len(q.bulk.groups) > 0
+	switch {
+	case q.rings[priorityUrgent].length > 0:
+		return q.rings[priorityUrgent].take()
+	case input.length == 0 && !hasBulk || q.rings[priorityTasks].getAge(now) >= maxTaskDelay:
+		return q.rings[priorityTasks].take()
+	case hasBulk && (input.length == 0 || q.bulkDelay == 0):
+		taken := q.bulk.take()
+		q.bulkDelay = int(taken.bulkUnitCount)
+		return taken
+	default:
+		q.bulkDelay = max(q.bulkDelay-1, 0)
+		return input.take()
+	}
 }
 
-// getAge returns how long the oldest turn has waited, or zero.
-func (q *turnQueue) getAge(now time.Duration) (age time.Duration) {
+// getAge returns the longest wait among the turns that take chooses from, or zero.
+func (q *turnQueue) getAge(now time.Duration) time.Duration {
+	age := q.bulk.getAge(now)
 	for class := range q.rings {
 		age = max(age, q.rings[class].getAge(now))
 	}
 	return age
+}
+
+func (r *turnRing) add(added turn) {
+	if r.length == len(r.turns) {
+		grown := make([]turn, max(2*len(r.turns), 16))
+		copy(grown[copy(grown, r.turns[r.first:]):], r.turns[:r.first])
+		r.turns, r.first = grown, 0
+	}
+	r.turns[(r.first+r.length)&(len(r.turns)-1)] = added
+	r.length++
+}
+
+// take requires a ring that is not empty.
+func (r *turnRing) take() turn {
+	taken := r.turns[r.first]
+	r.first = (r.first + 1) & (len(r.turns) - 1)
+	r.length--
+	return taken
 }
 
 func (r *turnRing) getAge(now time.Duration) time.Duration {

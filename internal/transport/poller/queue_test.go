@@ -57,3 +57,39 @@ func TestAgeOfAStandingBacklogIsAtMostTwiceTheTrueOne(t *testing.T) {
 	age.beginTurn(time.Hour)
 	require.Equal(t, time.Hour, age.readyTime)
 }
+
+// Each connection has one turn at a time in the queue, whatever its size.
+func TestConnectionWithSingleChecksGetsItsShareOfAnOverloadedGateway(t *testing.T) {
+	const streamCount, batchWork, singleWork = 200, 240 * time.Microsecond, 42 * time.Microsecond
+	const singleDescriptor, otherDescriptor = streamCount, streamCount + 1
+	poller := &Poller{slots: make([]slot, streamCount+2), runnerCount: 1}
+	queueNextTurn := func(fileDescriptor int, now time.Duration) {
+		connection := &Connection{fileDescriptor: fileDescriptor, byteCount: maxBytesPerTurn, mayHaveInput: true}
+		switch poller.slots[fileDescriptor] = (slot{connection: connection}); fileDescriptor {
+		case singleDescriptor:
+			poller.queueInput(event{fileDescriptor: fileDescriptor}, now)
+		case otherDescriptor:
+			poller.endBulkTurn(connection, "other", now)
+		default:
+			poller.endBulkTurn(connection, "flood", now)
+		}
+	}
+	for fileDescriptor := range poller.slots {
+		queueNextTurn(fileDescriptor, 0)
+	}
+	var streamTotal, singleTotal, otherTotal time.Duration
+	for now := time.Duration(0); now < 10*time.Second; now = streamTotal + singleTotal + otherTotal {
+		fileDescriptor := poller.queue.take(now).fileDescriptor
+		switch queueNextTurn(fileDescriptor, now); fileDescriptor {
+		case singleDescriptor:
+			singleTotal += singleWork
+		case otherDescriptor:
+			otherTotal += batchWork
+		default:
+			streamTotal += batchWork
+		}
+	}
+	require.Greater(t, streamTotal, time.Second)
+	require.Greater(t, singleTotal, streamTotal*9/10)
+	require.InEpsilon(t, streamTotal, otherTotal, 0.1)
+}

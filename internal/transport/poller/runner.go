@@ -110,7 +110,7 @@ func (r *runner) takeTurn() (state slot, next turn, isRunning bool) {
 // yield releases the poller's mutex meanwhile, and returns the time.
 func (r *runner) yield(now time.Duration) time.Duration {
 	p := r.poller
-	if isSaturated := p.runnerCount >= p.processorCount-p.processorCount/4; isSaturated || r.hasLeftRuntimePoller {
+	if isSaturated := p.isSaturated(); isSaturated || r.hasLeftRuntimePoller {
 		p.yieldingCount++
 		p.mutex.Unlock()
 		if r.hasLeftRuntimePoller = isSaturated; isSaturated {
