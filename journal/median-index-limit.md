@@ -22,7 +22,7 @@ The median needs no liveness information, so every leader computes the same limi
 
 ## Cost
 
-A gateway below the median is no longer protected from a writer, and neither is a store in the same process. It reports a problem in
+A gateway below the median is no longer protected from a writer by the quota. It reports a problem in
 `cluster status` from three quarters of its own limit, and `tessaly_gateway_index_limit_ratio` follows its own limit, so the existing alert names it.
-The default limit is half of the memory, which leaves time to act. Making it drop its index was rejected: it could learn that the index fits again
-only by loading it. In a cluster of equal gateways nothing changes.
+The default limit is half of the memory, which leaves time to act. Making it drop its index was rejected at first, because it can learn that the index fits again
+only by loading it. It [now does so](bug-small-gateway-exhausted-its-memory.md). In a cluster of equal gateways nothing changes.

@@ -3,6 +3,7 @@ package tests
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -122,12 +123,12 @@ func TestWriterCannotExhaustTheMemoryOfTheMedianGateway(t *testing.T) {
 	require.Less(t, readRatio("c1"), 0.25, "a snapshot loads no list of a revoked token")
 }
 
-// fillIndex creates account with tokens that take over three quarters of the lowest index limit.
+// fillIndex creates account with tokens that take over three quarters of the lowest index limit, and less than all of it.
 func (c *restoreCluster) fillIndex(account string) {
 	c.commitWrite(client.CreateAccount{Name: account})
-	for batchIndex := range 60 {
+	for batchIndex := range 50 {
 		c.writeInBulk(100, func(index int) client.Operation {
-			return client.IssueToken{Account: account, Audiences: buildLongestNames(fmt.Sprint(100*batchIndex+index), registry.MaxAudienceCount)}
+			return client.IssueToken{Account: account, Audiences: buildLongestNames(fmt.Sprint(len(account), "-", 100*batchIndex+index), registry.MaxAudienceCount)}
 		})
 	}
 }
@@ -143,6 +144,48 @@ func TestOneSmallGatewayIsReportedAndStopsNoIssuance(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// Only c1 has the low limit, and the writer uses a1.
+func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
+	const limit, account = 64 * config.MiB, "bulk/tokens"
+	c := &restoreCluster{testCluster: startCluster(t, devcluster.Options{ShardCount: 1})}
+	c.extendTimeout(longTestTimeout)
+	c.setIndexMemoryLimit(limit, "c1")
+	c.pinLeader(account, "b1")
+	c.commitWrite(client.CreateAccount{Name: ledgerAccount})
+	issued := c.commitWrite(client.IssueToken{Account: ledgerAccount})
+	accounts := []string{account, account + "-2"}
+	for _, name := range accounts {
+		c.fillIndex(name)
+	}
+	requireUnloaded := func() {
+		c.waitUntil(func() error {
+			status, err := c.GetNodeStatus(c.ctx, "c1")
+			if err != nil {
+				return err
+			}
+			tokenCount := c.readMetric("c1", "tessaly_gateway_index_tokens")
+			if problems := strings.Join(status.GetProblems(), "; "); tokenCount > 0 || !strings.Contains(problems, "index_memory_limit=64MiB") {
+				return fmt.Errorf("token_count=%.0f problems=%q, expected no index and the limit", tokenCount, problems)
+			}
+			return nil
+		})
+		c.waitForHTTPStatus("c1", "/readyz/gateway", http.StatusServiceUnavailable)
+	}
+	requireUnloaded()
+	require.NoError(t, c.KillNodes("c1"))
+	c.startNodes("c1")
+	requireUnloaded()
+	// Its store still serves.
+	c.pinLeader(account, "c1")
+	c.commitWrite(client.RevokeToken{TokenID: issued.TokenID})
+
+	for _, name := range accounts {
+		c.commitWrite(client.RevokeAccount{Name: name})
+	}
+	c.waitForHTTPStatus("c1", "/readyz/gateway", http.StatusOK)
+	c.requireInvalid(issued.Token, reasonRevoked)
 }
 
 // No write follows the change of the limit, as none need follow an election.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/connlimit"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/transport/grpcserver"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 // checksClass labels the refused checks in the metrics.
@@ -38,6 +40,21 @@ func (g *Gateway) admitChecks(ctx context.Context, checkCount int) (arrival fres
 	return arrival, isAdmitted
 }
 
+// isSaturated reports whether goroutines wait for a processor, or the event loop can take no further one.
+func (g *Gateway) isSaturated() bool {
+	eventLoop, _ := poller.GetShared() // Without it, no input has an age.
+	return g.admission.pacer.IsPacing() || eventLoop.IsSaturated()
+}
+
+// observePause keeps a pause of the process from counting as an overload, or as a silence of the stores.
+func (g *Gateway) observePause(now, duration time.Duration) {
+	g.admission.shedder.ObservePause(now, duration)
+	g.admission.pacer.ObservePause(duration)
+	for _, paused := range g.getShards() {
+		paused.updateHolder(func() { paused.holder.ObservePause(now-duration, duration) })
+	}
+}
+
 // admitSingleCheck is admitChecks for a request with one check.
 func (g *Gateway) admitSingleCheck(ctx context.Context) (arrival freshness.Instant, err error) {
 	arrival, isAdmitted := g.admitChecks(ctx, 1)
@@ -49,8 +66,7 @@ func (g *Gateway) admitSingleCheck(ctx context.Context) (arrival freshness.Insta
 
 // getEncodedRefusals returns the field "results" of a CheckStreamResponse that refuses the largest batch.
 var getEncodedRefusals = sync.OnceValue(func() []byte {
-	refusal := &tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE}
-	encoded, _ := (&tessalyv1.CheckStreamResponse{Results: []*tessalyv1.CheckResponse{refusal}}).MarshalVT() // It cannot fail.
+	encoded, _ := (&tessalyv1.CheckStreamResponse{Results: []*tessalyv1.CheckResponse{unavailableResult}}).MarshalVT() // It cannot fail.
 	return bytes.Repeat(encoded, maxCheckBatchSize)
 })
 
@@ -65,5 +81,7 @@ func (s *checkStream) refuseBatch(request *tessalyv1.CheckStreamRequest) error {
 		message.CheckIds[position] = request.GetFirstCheckId() + uint64(position)
 	}
 	message.ProtoReflect().SetUnknown(refusals[:len(refusals)/maxCheckBatchSize*checkCount])
-	return s.sendCounted(message)
+	s.lockForSending()
+	defer s.sendMutex.Unlock()
+	return s.sendCountedLocked(message)
 }

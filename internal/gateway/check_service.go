@@ -27,8 +27,6 @@ const (
 	maxWaitingChecks = 4 * maxCheckBatchSize
 	// minBatchSlots is what a small batch counts toward maxWaitingChecks, because it may hold a goroutine.
 	minBatchSlots = 16
-	// maxResponseBytes ends a stream's message, well below the 4 MiB that gRPC clients accept by default.
-	maxResponseBytes = 1 << 20
 	// maxUnchargedBatchBytes is the largest message that waiting checks keep without a charge.
 	maxUnchargedBatchBytes = 1 << 10
 	// maxReusedCount bounds the capacity of the lists that an idle stream keeps.
@@ -83,9 +81,10 @@ type checkStream struct {
 	call         *grpcserver.Call
 	callContext  context.Context
 	waitingSlots streamSlots
-	sendMutex    sync.Mutex
-	isClosed     bool
-	caller       caller
+	// sendMutex is held from before a batch's results are computed until they are sent.
+	sendMutex sync.Mutex
+	isClosed  bool
+	caller    caller
 
 	lastAuthorization atomic.Pointer[certificateAuthorization]
 	end               context.CancelCauseFunc
@@ -93,7 +92,11 @@ type checkStream struct {
 
 	resultMutex sync.Mutex
 	delayed     tessalyv1.CheckStreamResponse
-	// isSendPosted is true until sendDelayedResults, which owns sending meanwhile, has found delayed empty.
+	// delayedBytes is the charge for delayed.
+	delayedBytes int
+	// queued has the batches that found sendMutex locked.
+	queued []queuedBatch
+	// isSendPosted is true until sendDelayedResults has found delayed and queued empty.
 	isSendPosted bool
 	sending      tessalyv1.CheckStreamResponse
 }
@@ -156,6 +159,11 @@ type batchBuffers struct {
 	prefetcher batchPrefetcher
 	responses  []tessalyv1.CheckResponse
 	message    tessalyv1.CheckStreamResponse
+}
+
+// measureBytes follows the capacities, because a small batch may have the buffers of a large one.
+func (b *batchBuffers) measureBytes() int {
+	return cap(b.responses)*bytesPerResult + b.check.storage.MeasureBytes()
 }
 
 var batchBuffersPool = sync.Pool{New: func() any { return new(batchBuffers) }}
@@ -293,11 +301,21 @@ func (s *checkStream) authorizeBatch(batch *checkBatch) error {
 	return nil
 }
 
-// startChecks sends the results that are known at once, and keeps one slot for each of the others.
+// startChecks computes no result while the stream cannot send it, because results are far larger than their requests.
 func (s *checkStream) startChecks(batch *checkBatch, buffers *batchBuffers, access *registry.Access, accessErr error) error {
 	if accessErr != nil && !errors.Is(accessErr, errNotFresh) {
 		return accessErr
 	}
+	if !s.sendMutex.TryLock() {
+		s.queueBatch(queuedBatch{batch: batch, access: access, accessErr: accessErr})
+		return nil
+	}
+	defer s.sendMutex.Unlock()
+	return s.startChecksLocked(batch, buffers, access, accessErr)
+}
+
+// startChecksLocked sends the results that are known at once, and keeps one slot for each of the others. It requires sendMutex.
+func (s *checkStream) startChecksLocked(batch *checkBatch, buffers *batchBuffers, access *registry.Access, accessErr error) error {
 	// The requirement of a waiting check refers to the message.
 	var charged *messageCharge
 	needsCharge := len(batch.request.GetScopes())+len(batch.request.GetAudiences()) > 0
@@ -331,11 +349,18 @@ func (s *checkStream) startChecks(batch *checkBatch, buffers *batchBuffers, acce
 		requirement.Apply(response)
 		message.CheckIds, message.Results = append(message.CheckIds, checkID), append(message.Results, response)
 	}
-	defer s.waitingSlots.release(slotCount)
 	if s.gateway.checkLatency.sampleRequest(batch.arrival.Monotonic, batch.round); slotCount == batch.slotCount {
 		batch.release()
 	}
-	return s.send(message)
+	if byteCount := buffers.measureBytes(); byteCount > maxUnchargedResultBytes {
+		if s.charge.Add(byteCount) != nil {
+			s.refuseLater(slices.Values(message.GetCheckIds()), slotCount)
+			return nil
+		}
+		defer s.charge.Remove(byteCount)
+	}
+	defer s.waitingSlots.release(slotCount)
+	return s.sendLocked(message)
 }
 
 // submitCheck holds a reference of charged while the check waits.
@@ -344,70 +369,6 @@ func (s *checkStream) submitCheck(attempt *check, checkID uint64, requirement re
 	attempt.submit(func(finished *check) {
 		defer charged.addReferences(-1)
 		requirement.Apply(finished.response)
-		s.addDelayedResult(checkID, finished.response)
+		s.addDelayedResult(checkID, finished.response, bytesPerResult+finished.storage.MeasureBytes())
 	})
-}
-
-func (s *checkStream) addDelayedResult(checkID uint64, response *tessalyv1.CheckResponse) {
-	s.resultMutex.Lock()
-	s.delayed.CheckIds, s.delayed.Results = append(s.delayed.CheckIds, checkID), append(s.delayed.Results, response)
-	wasSendPosted := s.isSendPosted
-	s.isSendPosted = true
-	s.resultMutex.Unlock()
-	if !wasSendPosted {
-		s.call.Post(s.sendDelayedResults)
-	}
-}
-
-func (s *checkStream) sendDelayedResults() {
-	for message := &s.sending; s.takeDelayedResults(); {
-		if err := s.send(message); err != nil {
-			s.end(err)
-		}
-		s.waitingSlots.release(int64(len(message.GetResults())))
-		message.CheckIds, message.Results = truncateForReuse(message.GetCheckIds()), truncateForReuse(message.GetResults())
-	}
-}
-
-// takeDelayedResults exchanges delayed with the empty sending, and returns false if there are no results.
-func (s *checkStream) takeDelayedResults() bool {
-	s.resultMutex.Lock()
-	defer s.resultMutex.Unlock()
-	s.sending.CheckIds, s.delayed.CheckIds = s.delayed.GetCheckIds(), s.sending.GetCheckIds()
-	s.sending.Results, s.delayed.Results = s.delayed.GetResults(), s.sending.GetResults()
-	s.isSendPosted = len(s.sending.GetResults()) > 0
-	return s.isSendPosted
-}
-
-// send encodes the message before it returns, so the caller may reuse it.
-func (s *checkStream) send(message *tessalyv1.CheckStreamResponse) error {
-	if len(message.GetResults()) == 0 {
-		return nil
-	}
-	s.gateway.metrics.countChecks(message.GetResults()...)
-	return s.sendCounted(message)
-}
-
-// sendCounted is send for results that are in the metrics already.
-func (s *checkStream) sendCounted(message *tessalyv1.CheckStreamResponse) error {
-	// The holder may be waiting for a window update, which only a reader can receive.
-	if !s.sendMutex.TryLock() {
-		grpcserver.ReleaseReader(s.callContext)
-		s.sendMutex.Lock()
-	}
-	defer s.sendMutex.Unlock()
-	if s.isClosed {
-		return errStopping
-	}
-	checkIDs, results := message.GetCheckIds(), message.GetResults()
-	for count := countFittingMessages(results, maxResponseBytes); count < len(results); count = countFittingMessages(results, maxResponseBytes) {
-		if err := s.stream.SendMsg(&tessalyv1.CheckStreamResponse{CheckIds: checkIDs[:count], Results: results[:count]}); err != nil {
-			return err
-		}
-		checkIDs, results = checkIDs[count:], results[count:]
-	}
-	if len(results) < len(message.GetResults()) {
-		message = &tessalyv1.CheckStreamResponse{CheckIds: checkIDs, Results: results}
-	}
-	return s.stream.SendMsg(message)
 }

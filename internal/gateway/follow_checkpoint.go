@@ -112,6 +112,10 @@ func (l *snapshotLoader) loadCheckpoint(ctx context.Context, target *shard, file
 		return err
 	}
 	defer l.slots.Release(1)
+	defer target.loadingBytes.Store(0)
+	if err := l.chargeLoad(target, file.Size); err != nil {
+		return err
+	}
 	startTime := time.Now()
 	loaded, err := file.ReadIndex()
 	if err != nil {

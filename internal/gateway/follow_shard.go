@@ -56,6 +56,9 @@ type shard struct {
 	// isSnapshotTooOld is set from when the leader's log cannot continue the snapshot, which is at snapshotSequence, until the next one.
 	isSnapshotTooOld atomic.Bool
 	snapshotSequence uint64
+	// loadingBytes is the size of the index that is being loaded. isOversized is set from when it did not fit until it does.
+	loadingBytes atomic.Int64
+	isOversized  atomic.Bool
 	// messageTime is the time at the last message. It keeps a check that waited, or
 	// that arrived while the machine was frozen, from using the time of its arrival.
 	messageTime clock.Interval
@@ -315,6 +318,8 @@ func (s *shard) install(loaded *index.Index, id freshness.HolderID, position fre
 	s.observed.latestCommitTime = commitTime
 	s.hasDiverged.Store(false)
 	s.isSnapshotTooOld.Store(false)
+	s.loadingBytes.Store(0)
+	s.isOversized.Store(false)
 	if leader := s.leader.Load(); leader != nil {
 		leader.isSubscribed = false
 		leader.session.schedule(s)

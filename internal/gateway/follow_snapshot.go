@@ -46,11 +46,16 @@ func (l *snapshotLoader) keepLoaded(ctx context.Context, target *shard) {
 	defer target.stop()
 	for isLoaded := l.resumeFromCheckpoint(ctx, target); ctx.Err() == nil; isLoaded = false {
 		for attempt := 0; !isLoaded && waitBeforeAttempt(ctx, attempt); attempt++ {
-			isLoaded = l.tryLoad(ctx, target, attempt)
+			var retryDelay time.Duration
+			if isLoaded, retryDelay = l.tryLoad(ctx, target, attempt); retryDelay > 0 {
+				wakeup.Sleep(ctx, retryDelay)
+			}
 		}
 		select {
 		case <-target.reloadSignal:
-			wakeup.Sleep(ctx, snapshotRetryInterval)
+			if wakeup.Sleep(ctx, snapshotRetryInterval); target.isOversized.Load() {
+				wakeup.Sleep(ctx, minOversizedRetryDelay)
+			}
 		case <-ctx.Done():
 		}
 	}
@@ -62,21 +67,24 @@ func waitBeforeAttempt(ctx context.Context, attempt int) bool {
 }
 
 // tryLoad selects the source only once it has a slot, because the loads before it may find a store stalled.
-func (l *snapshotLoader) tryLoad(ctx context.Context, target *shard, attempt int) (isLoaded bool) {
+func (l *snapshotLoader) tryLoad(ctx context.Context, target *shard, attempt int) (isLoaded bool, retryDelay time.Duration) {
 	if l.slots.Acquire(ctx, 1) != nil {
-		return false
+		return false, 0
 	}
 	defer l.slots.Release(1)
 	sources := l.listSources(target, attempt)
 	if l.isStopped(target) || len(sources) == 0 {
-		return false
+		return false, 0
 	}
-	source := sources[attempt%len(sources)]
+	source, startTime := sources[attempt%len(sources)], time.Now()
 	err := l.loadSnapshot(ctx, target, source)
 	if err != nil {
 		l.options.Logger.Debug("snapshot load failed", "shard", target.number, "store_id", source.storeID, "error", err)
 	}
-	return err == nil
+	if errors.Is(err, errOversizedIndex) {
+		retryDelay = max(oversizedRetryFactor*time.Since(startTime), minOversizedRetryDelay)
+	}
+	return err == nil, retryDelay
 }
 
 func (l *snapshotLoader) listSources(target *shard, attempt int) []*session {
@@ -113,7 +121,8 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 	loaded := index.New(uint32(len(l.getShards())))
 	observed, epoch := target.getObservedHistory()
 	isExcluded := false
-	position, err := l.readSnapshot(ctx, source, target.number, loaded, func(first *nodepb.SnapshotChunk) error {
+	defer target.loadingBytes.Store(0)
+	position, err := l.readSnapshot(ctx, source, target, loaded, func(first *nodepb.SnapshotChunk) error {
 		if isExcluded = observed.isExcludedBy(first); !isExcluded && first.GetPosition().GetSequence() < observed.sequence {
 			return fmt.Errorf("snapshot has sequence=%d, expected at least %d", first.GetPosition().GetSequence(), observed.sequence)
 		}
@@ -140,7 +149,7 @@ func (l *snapshotLoader) loadSnapshot(ctx context.Context, target *shard, source
 }
 
 // readSnapshot applies a replica's validity rows to the index and returns their position. It stops if checkFirst fails.
-func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shardNumber uint32, loaded *index.Index, checkFirst func(*nodepb.SnapshotChunk) error) (*logentry.Position, error) {
+func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, target *shard, loaded *index.Index, checkFirst func(*nodepb.SnapshotChunk) error) (*logentry.Position, error) {
 	client, err := source.dial(transport.LaneBulk)
 	if err != nil {
 		return nil, err
@@ -153,7 +162,7 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 	})
 	defer watchdog.Stop()
 	now := l.readEarliestTime()
-	request := &nodepb.SnapshotRequest{Shard: shardNumber, ExpiredThrough: uint32(index.ComputeStartHorizon(now))}
+	request := &nodepb.SnapshotRequest{Shard: target.number, ExpiredThrough: uint32(index.ComputeStartHorizon(now))}
 	stream, err := client.ReadValiditySnapshot(ctx, request)
 	if err != nil {
 		return nil, err
@@ -183,10 +192,13 @@ func (l *snapshotLoader) readSnapshot(ctx context.Context, source *session, shar
 		if err := logentry.UnpackRows(chunk.GetPackedRows(), applyRow); err != nil {
 			return nil, fmt.Errorf("snapshot at sequence=%d: %w", position.GetSequence(), err)
 		}
+		if err := l.chargeLoad(target, int64(loaded.GetChargedBytes())); err != nil {
+			return nil, err
+		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	loaded.FinishSnapshot()
-	return position, nil
+	return position, l.chargeLoad(target, int64(loaded.GetChargedBytes()))
 }

@@ -34,6 +34,8 @@ import (
 
 const (
 	tickInterval = write.TickInterval
+	// minPauseDuration is the delay of a tick from which the process counts as having been paused.
+	minPauseDuration = 100 * time.Millisecond
 	// leaseReturnTimeout bounds how long a stopping gateway waits for the stores to read its returns.
 	leaseReturnTimeout = 500 * time.Millisecond
 )
@@ -97,6 +99,8 @@ type Gateway struct {
 	readiness    readiness.Tracker
 	accessCache  accessCache
 	checkLatency latencyHistogram
+	// tickTime belongs to tick.
+	tickTime time.Duration
 	// streamContext is cancelled by endStreams, once stopped is closed.
 	streamContext context.Context
 	endStreams    context.CancelFunc
@@ -124,6 +128,7 @@ func New(options Options) *Gateway {
 	gateway.shards.Store(new([]*shard))
 	gateway.sessions.Store(new(map[uint64]*session))
 	gateway.prober.gateway = gateway
+	gateway.admission.shedder.IsSaturated = gateway.isSaturated
 	gateway.metrics = newMetrics(gateway)
 	gateway.admission.RefusedRequests = gateway.metrics.refusedRequests
 	gateway.leaders = routing.Router{FindLeader: gateway.findLeader, Stopped: gateway.stopped}
@@ -252,9 +257,14 @@ func (g *Gateway) updateSessions(current *nodepb.Topology, startSession func(*se
 
 func (g *Gateway) tick() {
 	now := g.readClocks()
+	if delay := now.Monotonic - g.tickTime - tickInterval; delay >= minPauseDuration && g.tickTime != 0 {
+		g.observePause(now.Monotonic, delay)
+	}
+	g.tickTime = now.Monotonic
 	g.prober.tick(now)
 	g.writer.Tick()
 	g.freeRevokedLists()
+	g.unloadOversizedShard()
 
 	_, previousCounts := g.readiness.GetState()
 	reachesMedian := g.readiness.ReachesMedian(now.Monotonic)

@@ -79,7 +79,9 @@ func (g *Gateway) freeRevokedLists() {
 func (g *Gateway) measureIndexLimitRatio() (ratio float64) {
 	if limitBytes := g.getShardIndexLimit(); limitBytes > 0 {
 		for _, measured := range g.getShards() {
-			ratio = max(ratio, float64(measured.measureIndexUsage().GetByteCount())/float64(limitBytes))
+			if ratio = max(ratio, float64(measured.measureIndexUsage().GetByteCount())/float64(limitBytes)); measured.isOversized.Load() {
+				ratio = max(ratio, 1)
+			}
 		}
 	}
 	return ratio
@@ -91,10 +93,11 @@ func (g *Gateway) getShardIndexLimit() int64 {
 	return min(clusterLimit, cmp.Or(g.options.IndexMemoryLimit/int64(max(len(g.getShards()), 1)), clusterLimit))
 }
 
-// IsUndersized reports whether the index nears this gateway's own limit, while the cluster's higher one lets it grow further.
+// IsUndersized reports whether the index nears or exceeds this gateway's own limit, while the cluster's higher one lets it grow further.
 func (g *Gateway) IsUndersized() bool {
 	limitBytes := g.getShardIndexLimit()
 	return limitBytes < g.options.Topology.GetShardIndexLimit() && slices.ContainsFunc(g.getShards(), func(measured *shard) bool {
-		return registry.IndexCapacity{LimitBytes: limitBytes, UsedBytes: int64(measured.measureIndexUsage().GetByteCount())}.IsNearLimit()
+		return measured.isOversized.Load() ||
+			registry.IndexCapacity{LimitBytes: limitBytes, UsedBytes: int64(measured.measureIndexUsage().GetByteCount())}.IsNearLimit()
 	})
 }

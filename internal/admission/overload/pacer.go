@@ -46,6 +46,7 @@ type Pacer struct {
 	sampledCount int
 	// runningTime advances with each sample, and so omits a pause of the process.
 	runningTime time.Duration
+	pause       pauseAllowance
 }
 
 type principalQueue struct {
@@ -92,7 +93,7 @@ func (p *Pacer) admitOrEnqueue(principal string) (_ <-chan struct{}, isAdmitted 
 		case p.demand <- struct{}{}:
 		default:
 		}
-	} else if p.runningTime-queue.waiters[0].arrivalTime >= standingAge {
+	} else if p.runningTime-queue.waiters[0].arrivalTime >= p.pause.getStandingAge(p.runningTime) {
 		return nil, false
 	}
 	admitted := make(chan struct{})
@@ -107,6 +108,13 @@ func (p *Pacer) ObserveDelay(delay time.Duration) {
 	defer p.mutex.Unlock()
 	p.isPacing.Store(p.isRunning && (delay >= pacedSchedulingDelay || p.sampledCount >= minCount || len(p.turns) > 0))
 	p.sampledCount, p.runningTime = 0, p.runningTime+sampleInterval
+}
+
+// ObservePause takes a time in which the process did not run, and which has just ended.
+func (p *Pacer) ObservePause(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pause.recordPause(p.runningTime, duration)
 }
 
 // Run starts the rounds until ctx ends, and then admits every request.

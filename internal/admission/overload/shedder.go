@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// An overload begins once checks have been older than standingAge for a whole interval, which no short pause or burst causes.
+	// An overload begins once checks have been older than standingAge for a whole interval, which no short burst causes.
 	standingAge = 250 * time.Millisecond
 	interval    = 100 * time.Millisecond
 	// During an overload, checks older than targetAge are refused. It ends after recoveryTime without one.
@@ -38,9 +38,14 @@ type Message struct {
 // Shedder selects the checks that an overloaded gateway refuses, so that the others are answered in time. The zero value is
 // ready. It is safe for concurrent use.
 type Shedder struct {
+	// IsSaturated reports whether the gateway lacks processors. If not, a queue is that of a caller which pipelines its checks,
+	// and only maxAge starts an overload. Nil always reports true.
+	IsSaturated func() bool
+
 	isOverloaded atomic.Bool
 
 	mutex sync.Mutex
+	pause pauseAllowance
 	// Checks above the present limit on their age have been seen from firstLateTime to lastLateTime, less than recoveryTime
 	// apart. Large messages are read in bursts, between which the gateway serves them.
 	firstLateTime, lastLateTime time.Duration
@@ -59,6 +64,7 @@ func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() 
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	message.Age = s.pause.subtractPause(now, message.Age)
 	if !s.observeAge(now, message.Age) {
 		return true
 	}
@@ -77,10 +83,22 @@ func (s *Shedder) Admit(now time.Duration, message Message, getPrincipal func() 
 	return true
 }
 
+// ObservePause takes a time in which the process did not run, and which has just ended.
+func (s *Shedder) ObservePause(now, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pause.recordPause(now, duration)
+}
+
+// isStanding requires the mutex.
+func (s *Shedder) isStanding(now, age time.Duration) bool {
+	return age >= maxAge || age >= s.pause.getStandingAge(now) && (s.IsSaturated == nil || s.IsSaturated())
+}
+
 // observeAge requires the mutex.
 func (s *Shedder) observeAge(now, age time.Duration) (isOverloaded bool) {
 	isOverloaded = s.isOverloaded.Load() && now-s.lastLateTime < recoveryTime
-	if age >= standingAge || isOverloaded && age >= targetAge {
+	if isOverloaded && age >= targetAge || s.isStanding(now, age) {
 		if now-s.lastLateTime >= recoveryTime {
 			s.firstLateTime = now
 		}

@@ -39,8 +39,9 @@ func serveMessages(messages []offeredMessage, pauseTime, pauseDuration time.Dura
 	var now time.Duration
 	for index := range messages {
 		message := &messages[index]
-		if now = max(now, message.arrivalTime); now >= pauseTime {
-			now = max(now, pauseTime+pauseDuration)
+		if now = max(now, message.arrivalTime); now >= pauseTime && now < pauseTime+pauseDuration {
+			now = pauseTime + pauseDuration
+			shedder.ObservePause(time.Hour+now, pauseDuration)
 		}
 		message.age = now - message.arrivalTime
 		message.isAdmitted = shedder.Admit(time.Hour+now, Message{message.age, message.checkCount, message.checkCount},

@@ -12,6 +12,9 @@ const MaxSkew = 100 * time.Millisecond
 // Clock is a wall clock that tests and the local cluster can step, and a monotonic clock. The zero
 // value reads the system's clocks unchanged. It is safe for concurrent use.
 type Clock struct {
+	// ReadMonotonic replaces the monotonic clock, which does not follow the virtual time of package testing/synctest. It may be nil.
+	ReadMonotonic func() time.Duration
+
 	offset atomic.Int64
 }
 
@@ -23,7 +26,12 @@ func (c *Clock) UnixNano() int64 { return time.Now().UnixNano() + c.offset.Load(
 
 // Monotonic returns the time since an arbitrary origin. It never steps, and on Linux it includes the
 // time that the machine was suspended.
-func (c *Clock) Monotonic() time.Duration { return readMonotonic() }
+func (c *Clock) Monotonic() time.Duration {
+	if c.ReadMonotonic != nil {
+		return c.ReadMonotonic()
+	}
+	return readMonotonic()
+}
 
 // ReadOrigin returns the wall time minus the monotonic time. It repeats a reading during which the goroutine was
 // descheduled, which would look like a clock step.

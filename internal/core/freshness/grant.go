@@ -20,6 +20,7 @@ type grantState struct {
 	last            sentRequest
 	outstanding     []sentRequest
 	unansweredSince time.Duration
+	pauseEndTime    time.Duration
 	renewalInterval time.Duration
 
 	// sequence answers the request that was sent at sequenceSendTime.
@@ -84,7 +85,7 @@ func (h *Holder[Change]) ReceiveGrant(grant Grant, leaderTime int64) {
 	request := g.outstanding[index]
 	g.outstanding, g.unansweredSince = g.outstanding[index+1:], Never
 	if len(g.outstanding) > 0 {
-		g.unansweredSince = g.outstanding[0].sendTime.Monotonic
+		g.unansweredSince = max(g.outstanding[0].sendTime.Monotonic, g.pauseEndTime)
 	}
 	g.sequence, g.sequenceSendTime = grant.Sequence, request.sendTime.Monotonic
 	g.hasCaughtUp = g.hasCaughtUp || grant.Sequence <= h.received && h.released >= h.snapshotSequence
@@ -119,6 +120,15 @@ func (h *Holder[Change]) advance(requestNumber, grantedFloor uint64) {
 			}
 			return h.tryRead(candidate)
 		})
+	}
+}
+
+// ObservePause takes a time in which the process did not run, and so could not read a grant. It delays only the cut-off, and
+// extends no lease.
+func (h *Holder[Change]) ObservePause(startTime, duration time.Duration) {
+	g := &h.grants
+	if g.pauseEndTime = startTime + duration; g.unansweredSince < g.pauseEndTime {
+		g.unansweredSince = min(g.unansweredSince+duration, g.pauseEndTime)
 	}
 }
 

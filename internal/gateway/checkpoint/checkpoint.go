@@ -96,6 +96,8 @@ func (d Directory) saveState(ctx context.Context, state State) error {
 // File is a checkpoint of which only the header has been read.
 type File struct {
 	Position freshness.Position
+	// Size is that of the file, and about that of its index.
+	Size int64
 
 	directory Directory
 	path      string
@@ -119,10 +121,11 @@ func (d Directory) Open(shard uint32) (*File, error) {
 	if expected := buildHeader(shard, actual.Position); err == nil && actual != expected {
 		err = fmt.Errorf("header=%+v, expected %+v", actual, expected)
 	}
-	if err != nil {
+	info, statErr := file.Stat()
+	if err = errors.Join(err, statErr); err != nil {
 		return nil, errors.Join(fmt.Errorf("read path=%s: %w", path, err), opened.Remove())
 	}
-	opened.Position = actual.Position
+	opened.Position, opened.Size = actual.Position, info.Size()
 	return opened, nil
 }
 

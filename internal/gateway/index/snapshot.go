@@ -32,7 +32,6 @@ func (x *Index) FinishSnapshot() {
 		partition := &x.tokens.partitions[index]
 		partition.blocks, partition.count = append(partition.blocks, staged[index].blocks...), partition.count+staged[index].count
 		partition.earliestPeriod = 0
-		x.tokens.blockCount += len(staged[index].blocks)
 		for _, replaced := range x.tokens.resize(partition) {
 			x.unrefToken(&replaced)
 		}
@@ -50,7 +49,7 @@ func (t *tokenTable) stage(id *token.ID) *tokenEntry {
 	}
 	staged := &t.staged[t.computePartitionIndex(hash)]
 	if staged.count == staged.capacity() {
-		staged.blocks = append(staged.blocks, tokenBlocks.allocate())
+		staged.blocks, t.blockCount = append(staged.blocks, tokenBlocks.allocate()), t.blockCount+1
 	}
 	entry := staged.getEntry(staged.count)
 	*entry = tokenEntry{key: key, expiryTag: t.horizon.assignTag(id.Expiry()), flags: flagExists}

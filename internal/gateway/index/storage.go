@@ -24,6 +24,10 @@ type Storage struct {
 // Reset lets later look-ups overwrite the results since the last Detach.
 func (s *Storage) Reset() { s.names, s.texts = s.names[:0], s.texts[:0] }
 
+// MeasureBytes bounds the memory that the storage and the results since Reset keep from the garbage collector. The chunks that it has
+// outgrown are together smaller than the present ones.
+func (s *Storage) MeasureBytes() int { return 2 * (cap(s.names) + cap(s.texts)*int(unsafe.Sizeof(""))) }
+
 // Detach leaves the results so far to the garbage collector, and reserves memory for later ones.
 func (s *Storage) Detach() {
 	if s.names = s.names[len(s.names):]; cap(s.names) < registry.MaxNameLength {
