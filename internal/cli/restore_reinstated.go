@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -9,11 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
-	"github.com/tessaly/registry/client"
-	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/restore"
 )
 
@@ -95,35 +90,4 @@ func formatQuestionPrincipals(principals []string) string {
 		return strings.Join(principals[:maxQuestionPrincipals], ", ") + ", and others"
 	}
 	return strings.Join(principals, ", ")
-}
-
-// findTargetBeforeUndoneWrites returns the latest time, up to the suggestion's, whose restore brings back no write that another has undone.
-func (app *application) findTargetBeforeUndoneWrites(ctx context.Context, vault *vaultClient, suggestion client.Restore) (time.Time, error) {
-	// A plan is costly, and finds nothing unless a restore has run since.
-	hasRestore, err := app.hasRestoreSince(ctx, vault, suggestion)
-	for hasRestore && err == nil {
-		// The operator's own plan reports unverified history.
-		request := &vaultv1.PlanRestoreRequest{Specification: suggestion.BuildSpecification(), AllowUncheckedImage: true}
-		result := callRestoreCopies(ctx, vault, vaultv1.RestoreServiceClient.PlanRestore, request)[0]
-		reinstated := newReinstatedWritesOutput(result.value)
-		if reinstated == nil {
-			return suggestion.TargetTime, result.err
-		}
-		suggestion.TargetTime = time.Time(reinstated.UndoTime)
-	}
-	return suggestion.TargetTime, err
-}
-
-func (app *application) hasRestoreSince(ctx context.Context, vault *vaultClient, suggestion client.Restore) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, app.timeout)
-	defer cancel()
-	// No difference between the clocks may hide the newest restore.
-	request := &vaultv1.GetTimelineRequest{
-		StartSecond: suggestion.TargetTime.Unix(), EndSecond: time.Now().AddDate(1, 0, 0).Unix(),
-		Prefix: suggestion.Range.Prefix, Operation: logentry.FormatOperation(logentry.OperationType_OPERATION_TYPE_RESTORE),
-	}
-	result := callVaultCopies(ctx, vault, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.Timeline, error) {
-		return vaultv1.NewAuditServiceClient(connection).GetTimeline(ctx, request)
-	})[0]
-	return len(result.value.GetSeries()) > 0, result.err
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,8 +25,9 @@ const (
 	// shardLimitSlack is added to twice a shard's even share of a page. Names spread over the shards by
 	// hash, so a page is then almost always full, and a listing reads about twice what it returns.
 	shardLimitSlack = 8
-	// maxDocumentPageBytes is below the default limit of gRPC clients, 4 MiB.
-	maxDocumentPageBytes = 3 << 20
+	// firstDocumentCount is the number of accounts whose documents a listing reads first. A later page starts with as many as the
+	// one before had, and its page token has that number after the name and a zero byte.
+	firstDocumentCount = 2
 )
 
 // ListAccounts merges the shards. Each is read at its own time, so a page is not one snapshot.
@@ -38,8 +40,14 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 	if err != nil {
 		return nil, err
 	}
-	if listing.after != "" {
-		names.Start = max(names.Start, listing.after+"\x00")
+	after, countText, _ := strings.Cut(listing.after, "\x00")
+	if after != "" {
+		names.Start = max(names.Start, after+"\x00")
+	}
+	documentCount := firstDocumentCount
+	if count, err := strconv.ParseUint(countText, 10, 16); err == nil && request.GetIncludeDocuments() {
+		documentCount = max(int(count), 1)
+		listing.pageSize = min(listing.pageSize, uint32(2*documentCount+shardLimitSlack))
 	}
 	shards := s.gateway.getShards()
 	read, err := s.gateway.beginRead(ctx, len(shards))
@@ -50,13 +58,6 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 
 	limit := min(listing.pageSize, 2*listing.pageSize/uint32(len(shards))+shardLimitSlack)
 	listSize := uint64(min(registry.MaxPageBytes, 2*registry.MaxPageBytes/len(shards)))
-	if request.GetIncludeDocuments() {
-		// Documents fill the lists, so a smaller reservation would make every replica read twice.
-		if err := read.Add(responseCopyCount * int64(listSize) * int64(len(shards))); err != nil {
-			return nil, err
-		}
-		read.shardReadSize += listSize
-	}
 	lists := make([]shardList, len(shards))
 	group, groupContext := errgroup.WithContext(ctx)
 	for number, target := range shards {
@@ -64,9 +65,7 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 			response, err := read.readShard(groupContext, target, &nodepb.ReadRequest{
 				Stale: request.GetAllowStale(), MaxListSize: listSize,
 				Query: &nodepb.ReadRequest_ListAccounts{
-					ListAccounts: &nodepb.ListAccountsQuery{
-						Start: []byte(names.Start), End: []byte(names.End), Limit: limit, IncludeDocuments: request.GetIncludeDocuments(),
-					},
+					ListAccounts: &nodepb.ListAccountsQuery{Start: []byte(names.Start), End: []byte(names.End), Limit: limit},
 				},
 			})
 			lists[number] = shardList{response.GetAccounts(), response.GetTruncated() || len(response.GetAccounts()) == int(limit)}
@@ -77,30 +76,27 @@ func (s registryService) ListAccounts(ctx context.Context, request *tessalyv1.Li
 		return nil, err
 	}
 	accounts, hasMore := mergeAccounts(lists, int(listing.pageSize))
-	count, err := read.decompressPage(accounts)
-	if err != nil {
-		return nil, err
-	}
-	accounts, hasMore = slices.Clone(accounts[:count]), hasMore || count < len(accounts)
 	response := &tessalyv1.ListAccountsResponse{Accounts: accounts, IncludesDocuments: request.GetIncludeDocuments()}
+	if len(accounts) == 0 {
+		return holdResponse(ctx, read, response)
+	}
+	position := accounts[len(accounts)-1].GetName()
+	if request.GetIncludeDocuments() {
+		page := &documentPage{read: read, isStale: request.GetAllowStale()}
+		if err := page.fill(ctx, accounts, documentCount); err != nil {
+			return nil, err
+		}
+		response.Accounts, hasMore = page.accounts, hasMore || page.lastName < position
+		position = fmt.Sprint(page.lastName, "\x00", len(page.accounts))
+	}
 	if hasMore {
-		response.NextPageToken = listing.encodePageToken(accounts[len(accounts)-1].GetName())
+		response.NextPageToken = listing.encodePageToken(position)
 	}
 	return holdResponse(ctx, read, response)
 }
 
-// decompressPage decompresses the documents of the first accounts, and returns how many fit in maxDocumentPageBytes.
-func (r *admittedRead) decompressPage(accounts []*tessalyv1.Account) (count int, err error) {
-	size := 0
-	for index, account := range accounts {
-		if account.Document, err = registry.DecompressDocument(account.GetDocument()); err != nil {
-			return 0, err
-		}
-		if size += account.SizeVT(); index > 0 && (size > maxDocumentPageBytes || r.Add(int64(len(account.GetDocument()))) != nil) {
-			return index, nil
-		}
-	}
-	return len(accounts), nil
+func compareAccountNames(left, right *tessalyv1.Account) int {
+	return strings.Compare(left.GetName(), right.GetName())
 }
 
 // shardList is one shard's first accounts, sorted.
@@ -114,7 +110,7 @@ func mergeAccounts(lists []shardList, pageSize int) (page []*tessalyv1.Account, 
 	for _, list := range lists {
 		page = append(page, list.accounts...)
 	}
-	slices.SortFunc(page, func(left, right *tessalyv1.Account) int { return strings.Compare(left.GetName(), right.GetName()) })
+	slices.SortFunc(page, compareAccountNames)
 	count := countFittingMessages(page[:min(len(page), pageSize)], registry.MaxPageBytes)
 	hasMore = count < len(page)
 	for _, list := range lists {

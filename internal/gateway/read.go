@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -55,7 +56,11 @@ type admittedRead struct {
 	principal *nodepb.Principal
 	// shardReadSize replaces readSize unless it is zero.
 	shardReadSize uint64
+	// hasFixedSize makes a larger response errResponseTooLarge, instead of reserving more.
+	hasFixedSize bool
 }
+
+var errResponseTooLarge = errors.New("the response exceeds its reservation")
 
 // holdResponse keeps memory for response, and only for it, until the caller has read it. It ends the read.
 func holdResponse[Response interface{ SizeVT() int }](ctx context.Context, read *admittedRead, response Response) (Response, error) {
@@ -127,6 +132,8 @@ func (r *admittedRead) fetchWithinBudget(request *nodepb.ReadRequest, fetch func
 		response, err := fetch()
 		if err != nil || response.GetRequiredSize() == 0 {
 			return response, err
+		} else if r.hasFixedSize {
+			return nil, errResponseTooLarge
 		}
 		// The margin lets the records grow between two attempts.
 		size := response.GetRequiredSize() + initialSize

@@ -35,7 +35,13 @@ func GetRestorePrincipal(jobID string) string { return restorePrincipalKind + ":
 
 // IsRestorePrincipal reports whether principal is a result of GetRestorePrincipal.
 func IsRestorePrincipal(principal string) bool {
-	return strings.HasPrefix(principal, restorePrincipalKind+":")
+	_, isRestore := CutRestorePrincipal(principal)
+	return isRestore
+}
+
+// CutRestorePrincipal reverses GetRestorePrincipal.
+func CutRestorePrincipal(principal string) (jobID string, isRestore bool) {
+	return strings.CutPrefix(principal, restorePrincipalKind+":")
 }
 
 // ValidateJobID checks the ID of a restore job.

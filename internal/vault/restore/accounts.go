@@ -34,6 +34,11 @@ type accountChanges struct {
 
 // scanAccounts yields the selected accounts with changes, from the name start on.
 func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*accountChanges, error] {
+	return c.scanAccountRange(ctx, c.names.Intersect(registry.NameRange{Start: start}))
+}
+
+// scanAccountRange is scanAccounts for a part of the comparison's range.
+func (c *comparison) scanAccountRange(ctx context.Context, names registry.NameRange) iter.Seq2[*accountChanges, error] {
 	return history.NewScan(func(emit func(*accountChanges) error) error {
 		var account *accountChanges
 		emitAccount := func() error {
@@ -47,7 +52,7 @@ func (c *comparison) scanAccounts(ctx context.Context, start string) iter.Seq2[*
 			}
 			return emit(account)
 		}
-		for change, err := range c.scan(ctx, c.names.Intersect(registry.NameRange{Start: start})) {
+		for change, err := range c.scan(ctx, names) {
 			if err == nil && (account == nil || account.name != string(change.key.Name)) {
 				name := string(change.key.Name)
 				err, account = emitAccount(), &accountChanges{name: name, blockedUIDs: c.blockedUIDs[name], writerIndexes: map[string]int{}}

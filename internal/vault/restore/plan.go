@@ -134,13 +134,28 @@ type planner struct {
 	reinstatedWrites map[writeID]bool
 }
 
-func (p *planner) planChanges(ctx context.Context) error {
-	for account, err := range p.scanAccounts(ctx, "") {
-		if err == nil {
-			err = p.planAccount(ctx, account)
+// listRanges returns the whole range, or one for each of the request's accounts that can be in it and on the shard.
+func (p *planner) listRanges() (ranges []registry.NameRange) {
+	if len(p.request.GetAccounts()) == 0 {
+		return []registry.NameRange{p.names}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(p.request.GetAccounts()))) {
+		if p.names.Contains(name) && token.SlotOf(name).Shard(p.shard.GetState().GetShardCount()) == p.shard.GetNumber() {
+			ranges = append(ranges, selectName(name))
 		}
-		if err != nil {
-			return err
+	}
+	return ranges
+}
+
+func (p *planner) planChanges(ctx context.Context) error {
+	for _, names := range p.listRanges() {
+		for account, err := range p.scanAccountRange(ctx, names) {
+			if err == nil {
+				err = p.planAccount(ctx, account)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	for principal := range p.plan.GetUndoneWrites() {

@@ -31,7 +31,9 @@ type PlanRestoreRequest struct {
 	// Without it, a plan that needs a state in GetStatusResponse.unverified_intervals fails with FAILED_PRECONDITION.
 	AllowUncheckedImage bool `protobuf:"varint,3,opt,name=allow_unchecked_image,json=allowUncheckedImage,proto3" json:"allow_unchecked_image,omitempty"`
 	// Compares the target time with this job's fences instead of the present. The job must have exactly this specification.
-	JobId         string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// If set, the plan compares only these accounts of the range. The counts of revocations still cover all of it.
+	Accounts      []string `protobuf:"bytes,5,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *PlanRestoreRequest) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *PlanRestoreRequest) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
 }
 
 type FindEarlierWritesRequest struct {
@@ -1014,12 +1023,13 @@ var File_api_tessaly_vault_v1_restore_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe6\x01\n" +
+	"\"api/tessaly/vault/v1/restore.proto\x12\x10tessaly.vault.v1\x1a\x1capi/tessaly/v1/restore.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x02\n" +
 	"\x12PlanRestoreRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\x12=\n" +
 	"\x1blist_all_regranted_accounts\x18\x02 \x01(\bR\x18listAllRegrantedAccounts\x122\n" +
 	"\x15allow_unchecked_image\x18\x03 \x01(\bR\x13allowUncheckedImage\x12\x15\n" +
-	"\x06job_id\x18\x04 \x01(\tR\x05jobId\"b\n" +
+	"\x06job_id\x18\x04 \x01(\tR\x05jobId\x12\x1a\n" +
+	"\baccounts\x18\x05 \x03(\tR\baccounts\"b\n" +
 	"\x18FindEarlierWritesRequest\x12F\n" +
 	"\rspecification\x18\x01 \x01(\v2 .tessaly.v1.RestoreSpecificationR\rspecification\"\x90\x01\n" +
 	"\rEarlierWrites\x12<\n" +
