@@ -25,13 +25,7 @@ func FindIssuance(ctx context.Context, shard *history.Shard, id token.ID) (*vaul
 	if err != nil || version == nil {
 		return new(vaultv1.Issuance), err
 	}
-	issuance, createdSequence, err := describeIssuance(version)
-	if err == nil && !version.Operation.IsIssuance() {
-		issuance.IsMissing = slices.ContainsFunc(shard.ListGaps(), func(gap history.Gap) bool {
-			return gap.After.GetSequence() < createdSequence && createdSequence <= gap.Last.GetSequence()
-		})
-	}
-	return issuance, err
+	return describeIssuance(version)
 }
 
 // selectFirstVersion returns the newest issuance among a token's versions, or else the oldest value, or nil.
@@ -47,11 +41,11 @@ func selectFirstVersion(versions iter.Seq2[*history.Version, error]) (first *his
 }
 
 // describeIssuance takes any value of a token. The event has a principal and an operation only if that is the issuance.
-func describeIssuance(version *history.Version) (issuance *vaultv1.Issuance, createdSequence uint64, err error) {
+func describeIssuance(version *history.Version) (issuance *vaultv1.Issuance, err error) {
 	var row logentry.TokenRow
 	key, err := logentry.ParseKey(version.Key)
 	if err = cmp.Or(err, row.UnmarshalVT(version.Value)); err != nil {
-		return nil, 0, fmt.Errorf("decode token: key=%x: %w", version.Key, err)
+		return nil, fmt.Errorf("decode token: key=%x: %w", version.Key, err)
 	}
 	event := &vaultv1.Event{
 		CommitTime: row.GetCreateTime(), Change: vaultv1.Change_CHANGE_CREATED, Account: string(key.Name), AccountUid: key.UID,
@@ -65,7 +59,7 @@ func describeIssuance(version *history.Version) (issuance *vaultv1.Issuance, cre
 	for _, id := range row.ListAncestors() {
 		issuance.AncestorTokenIds = append(issuance.AncestorTokenIds, id.String())
 	}
-	return issuance, row.GetCreatedSequence(), nil
+	return issuance, nil
 }
 
 // ListDerivedIssuances answers a valid request from what the shard has archived.
@@ -180,7 +174,7 @@ func (r *issuanceReader) addChildren(ctx context.Context, writes history.WriteIn
 			return fmt.Errorf("read the tokens of account=%q: %w", name, err)
 		}
 		if version != nil && version.Operation.IsIssuance() && r.isInInterval(version) {
-			issuance, _, err := describeIssuance(version)
+			issuance, err := describeIssuance(version)
 			if err != nil {
 				return err
 			} else if len(issuance.GetAncestorTokenIds()) > 0 {

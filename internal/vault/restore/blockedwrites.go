@@ -3,7 +3,9 @@ package restore
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
+	"time"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
@@ -36,7 +38,7 @@ type regainedAccess struct {
 	// accountStep is nil unless the account row gains access.
 	accountStep *step
 	// tokenRemovers has the writers of each recreated token.
-	tokenRemovers map[token.ID][]history.Writer
+	tokenRemovers map[token.ID]removerSet
 }
 
 func (r *regainedAccess) addStep(s step) {
@@ -45,23 +47,48 @@ func (r *regainedAccess) addStep(s step) {
 	case restoration == nil:
 		r.accountStep = &s
 	case r.tokenRemovers == nil:
-		r.tokenRemovers = map[token.ID][]history.Writer{token.ID(restoration.GetTokenId()): s.change.writers}
+		r.tokenRemovers = map[token.ID]removerSet{token.ID(restoration.GetTokenId()): collectRemovers(s.change.writers)}
 	default:
-		r.tokenRemovers[token.ID(restoration.GetTokenId())] = s.change.writers
+		r.tokenRemovers[token.ID(restoration.GetTokenId())] = collectRemovers(s.change.writers)
 	}
 }
 
-// hasOtherWriter ignores the sweep, which has no principal.
-func hasOtherWriter(writers []history.Writer, principals ...string) bool {
-	return slices.ContainsFunc(writers, func(writer history.Writer) bool {
-		return writer.Principal != "" && !slices.Contains(principals, writer.Principal)
-	})
+// maxRemovers is one more than the principals that hasOtherThan takes.
+const maxRemovers = 3
+
+// removerSet has up to maxRemovers of the principals that have removed some access. It omits the sweep, which has no principal.
+type removerSet []string
+
+func collectRemovers(writers []history.Writer) (removers removerSet) {
+	for index := 0; index < len(writers) && len(removers) < maxRemovers; index++ {
+		removers = removers.add(writers[index].Principal)
+	}
+	return removers
+}
+
+// add does not modify r.
+func (r removerSet) add(principals ...string) removerSet {
+	for _, principal := range principals {
+		if principal != "" && len(r) < maxRemovers && !slices.Contains(r, principal) {
+			r = append(slices.Clip(r), principal)
+		}
+	}
+	return r
+}
+
+func (r removerSet) hasOtherThan(first, second string) bool {
+	return slices.ContainsFunc(r, func(remover string) bool { return remover != first && remover != second })
+}
+
+// hasOtherThanAny reports whether one of principals is not the only remover.
+func (r removerSet) hasOtherThanAny(principals []string) bool {
+	return slices.ContainsFunc(principals, func(principal string) bool { return r.hasOtherThan(principal, principal) })
 }
 
 // planBlockedWrites adds the writes by which a blocked principal gave access, if another one has removed that access and the account's
 // steps return it. A token also loses access with its account, its account's scopes and its ancestors.
 func (p *planner) planBlockedWrites(ctx context.Context, account *accountChanges, regained *regainedAccess) error {
-	if !slices.ContainsFunc(p.request.GetSpecification().GetBlockedPrincipals(), func(blocked string) bool { return hasOtherWriter(account.writers, blocked) }) {
+	if !collectRemovers(account.writers).hasOtherThanAny(p.blocked.named) {
 		return nil
 	}
 	var removals []accessRemoval
@@ -89,7 +116,7 @@ func (p *planner) planBlockedWrites(ctx context.Context, account *accountChanges
 // account's being enabled.
 type accessRemoval struct {
 	scope    string
-	removers []history.Writer
+	removers removerSet
 }
 
 // hasAccess takes an accessRemoval's scope. row may be nil.
@@ -98,54 +125,96 @@ func hasAccess(row *logentry.AccountRow, uid uint64, scope string) bool {
 	return scope == "" && !access.Disabled || slices.Contains(access.Scopes, scope)
 }
 
-// planBlockedAccountWrites adds the writes that gave the account each part of the access that it regains, and returns those parts.
-func (p *planner) planBlockedAccountWrites(ctx context.Context, account *accountChanges, s *step) (removals []accessRemoval, err error) {
-	var versions []*history.Version
-	var rows []*logentry.AccountRow
-	for version, err := range p.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccount, account.name)) {
-		row := new(logentry.AccountRow)
-		if err == nil && !version.Deleted {
-			err = row.UnmarshalVT(version.Value)
+// accountWrite is a version of an account row, with the rows before and after it. Each is nil if the row is absent.
+type accountWrite struct {
+	*history.Version
+	before, after *logentry.AccountRow
+}
+
+// scanAccountWrites yields the versions through lastSequence, newest first. A row can have more than fit in memory.
+func (p *planner) scanAccountWrites(ctx context.Context, name string, lastSequence uint64) iter.Seq2[accountWrite, error] {
+	return history.NewScan(func(emit func(accountWrite) error) error {
+		var newer accountWrite
+		for version, err := range p.shard.ScanKeyHistory(ctx, logentry.NameKey(logentry.KindAccount, name)) {
+			if err == nil && version.Sequence > lastSequence {
+				continue
+			} else if err == nil && !version.Deleted {
+				newer.before = new(logentry.AccountRow)
+				err = newer.before.UnmarshalVT(version.Value)
+			}
+			if err == nil && newer.Version != nil {
+				err = emit(newer)
+			}
+			if err != nil {
+				return err
+			}
+			newer = accountWrite{Version: version, after: newer.before}
 		}
-		if err != nil {
-			return nil, err
-		} else if version.Sequence <= p.liveSequence {
-			versions, rows = append(versions, version), append(rows, row)
+		if newer.Version == nil {
+			return nil
+		}
+		return emit(newer)
+	})
+}
+
+// listAccessRemovals returns each part of the access that an account regains.
+func (p *planner) listAccessRemovals(ctx context.Context, account *accountChanges, live *logentry.AccountRow) (removals []accessRemoval, err error) {
+	uid := account.target.GetUid()
+	for _, scope := range append([]string{""}, account.target.GetScopes()...) {
+		if hasAccess(account.target, uid, scope) && (scope != "" || !hasAccess(live, uid, scope)) {
+			removals = append(removals, accessRemoval{scope: scope})
 		}
 	}
-	rows, uid := append(rows, nil), account.target.GetUid()
-	// A write that disables the account removes each of its scopes too.
-	var disablers []history.Writer
-	for _, scope := range append([]string{""}, account.target.GetScopes()...) {
-		if !hasAccess(account.target, uid, scope) || hasAccess(s.liveAccount, uid, scope) && len(disablers) == 0 {
-			continue
+	for write, err := range p.scanAccountWrites(ctx, account.name, p.liveSequence) {
+		if err != nil {
+			return nil, err
+		} else if write.Sequence <= p.targetSequence {
+			break
 		}
-		removal, isRestored := accessRemoval{scope: scope, removers: slices.Clone(disablers)}, false
-		for index, version := range versions {
-			had, has := hasAccess(rows[index+1], uid, scope), hasAccess(rows[index], uid, scope)
-			if version.Sequence > p.targetSequence && had && !has {
-				removal.removers = append(removal.removers, history.Writer{Principal: version.Principal})
-			} else if version.Sequence <= p.targetSequence && !had && has {
-				if err := p.addBlockedWrite(ctx, version, removal.removers); err != nil {
-					return nil, err
-				}
-				// A restore repeats an earlier grant, which can be any of them.
-				if isRestored = isRestored || registry.IsRestorePrincipal(version.Principal); !isRestored {
-					break
-				}
+		for index := range removals {
+			if removal := &removals[index]; hasAccess(write.before, uid, removal.scope) && !hasAccess(write.after, uid, removal.scope) {
+				removal.removers = removal.removers.add(write.Principal)
 			}
 		}
-		if scope == "" {
-			disablers = removal.removers
+	}
+	// A write that disables the account removes each of its scopes too.
+	var disablers removerSet
+	for index := range removals {
+		if removals[index].scope == "" {
+			disablers = removals[index].removers
 		}
-		removals = append(removals, removal)
+		removals[index].removers = removals[index].removers.add(disablers...)
+	}
+	return slices.DeleteFunc(removals, func(removal accessRemoval) bool { return hasAccess(live, uid, removal.scope) && len(disablers) == 0 }), nil
+}
+
+// planBlockedAccountWrites adds the writes that gave the account each part of the access that it regains, and returns those parts.
+func (p *planner) planBlockedAccountWrites(ctx context.Context, account *accountChanges, s *step) ([]accessRemoval, error) {
+	removals, err := p.listAccessRemovals(ctx, account, s.liveAccount)
+	if err != nil {
+		return nil, err
+	}
+	uid, pending, isRestored := account.target.GetUid(), slices.Clone(removals), map[string]bool{}
+	for write, err := range p.scanAccountWrites(ctx, account.name, p.targetSequence) {
+		pending = slices.DeleteFunc(pending, func(removal accessRemoval) bool {
+			if err != nil || hasAccess(write.before, uid, removal.scope) || !hasAccess(write.after, uid, removal.scope) {
+				return false
+			}
+			err = p.addBlockedWrite(ctx, write.Version, removal.removers)
+			// A restore repeats an earlier grant, which can be any of them.
+			isRestored[removal.scope] = isRestored[removal.scope] || registry.IsRestorePrincipal(write.Principal)
+			return !isRestored[removal.scope]
+		})
+		if err != nil || len(pending) == 0 {
+			return removals, err
+		}
 	}
 	return removals, nil
 }
 
 // planBlockedIssuance takes a token's version at the target time. The issuers of its ancestors have also given its access.
 func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChanges, version *history.Version, removals []accessRemoval,
-	tokenRemovers map[token.ID][]history.Writer,
+	tokenRemovers map[token.ID]removerSet,
 ) error {
 	key, err := logentry.ParseKey(version.Key)
 	if err != nil || key.UID != account.target.GetUid() || key.TokenID.Expiry() <= p.watermark {
@@ -155,13 +224,13 @@ func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChang
 	if err := row.UnmarshalVT(version.Value); err != nil {
 		return err
 	}
-	var removers []history.Writer
+	var removers removerSet
 	for _, id := range append(row.ListAncestors(), key.TokenID) {
-		removers = append(removers, tokenRemovers[id]...)
+		removers = removers.add(tokenRemovers[id]...)
 	}
 	for _, removal := range removals {
 		if removal.scope == "" || len(row.GetScopes()) == 0 || slices.Contains(row.GetScopes(), removal.scope) {
-			removers = append(removers, removal.removers...)
+			removers = removers.add(removal.removers...)
 		}
 	}
 	if len(removers) == 0 {
@@ -191,19 +260,54 @@ func (p *planner) planBlockedIssuance(ctx context.Context, account *accountChang
 
 // addBlockedWrite adds a write whose access returns, if its principal is blocked or descends from one that is, and removers has
 // another principal than these.
-func (p *planner) addBlockedWrite(ctx context.Context, version *history.Version, removers []history.Writer) error {
-	if !hasOtherWriter(removers, version.Principal) {
+func (p *planner) addBlockedWrite(ctx context.Context, version *history.Version, removers removerSet) error {
+	if !removers.hasOtherThan(version.Principal, version.Principal) {
 		return nil
 	}
 	found, err := p.blocked.findOrigin(ctx, version.Principal)
-	switch {
-	// A write without a principal precedes the history, or is in a gap.
-	case found.isUnknown || version.Principal == "" && len(p.shard.ListGaps()) > 0:
-		isSuspect := func(principal string) bool { return hasOtherWriter(removers, principal) }
-		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || slices.ContainsFunc(p.blocked.named, isSuspect)
-	case found.principal != "" && hasOtherWriter(removers, version.Principal, found.principal):
+	if removers.hasOtherThanAny(p.listPossibleOrigins(version, found)) {
+		p.plan.RequiresAcceptance = true
+	} else if found.principal != "" && removers.hasOtherThan(version.Principal, found.principal) {
 		p.addReinstatedWrite(version)
 		p.plan.RequiresAcceptance = true
 	}
 	return err
 }
+
+// listPossibleOrigins returns the blocked principals that the history cannot rule out for a write with an unknown origin.
+func (p *planner) listPossibleOrigins(version *history.Version, found origin) []string {
+	switch {
+	case version.Principal == "":
+		return p.possibleWriters
+	case found.isUnknown:
+		return slices.DeleteFunc(slices.Clone(p.blocked.named), func(principal string) bool { return !registry.CanIssueAdminTokens(principal) })
+	default:
+		return nil
+	}
+}
+
+// listPossibleWriters returns planner.possibleWriters. It omits the tokens that were issued after all expired history and gaps.
+func (p *planner) listPossibleWriters(ctx context.Context) (principals []string, err error) {
+	lastMissing := p.shard.GetState().GetExtents()[0].GetAfter()
+	for _, gap := range p.shard.ListGaps() {
+		lastMissing = gap.Last
+	}
+	if lastMissing.GetSequence() == 0 {
+		return nil, nil
+	}
+	for _, principal := range p.blocked.named {
+		var issuance *vaultv1.Issuance
+		for _, id := range registry.ListBlockedTokenIDs([]string{principal}) {
+			if issuance, err = p.blocked.findIssuance(ctx, id); err != nil {
+				return nil, fmt.Errorf("find the issuance of blocked token_id=%s: %w", id, err)
+			}
+		}
+		if issuance.GetEvent().GetCommitTime() <= lastMissing.GetCommitTime()+int64(maxShardTimeDifference) {
+			principals = append(principals, principal)
+		}
+	}
+	return principals, nil
+}
+
+// maxShardTimeDifference is far above the difference between the commit times that two shards give one instant.
+const maxShardTimeDifference = time.Hour

@@ -115,7 +115,8 @@ func (l *lineage) traceToken(ctx context.Context, id token.ID) (origin, error) {
 		}
 	}
 	result, err := l.traceSources(ctx, issuance.GetEvent().GetPrincipal(), ancestorIDs)
-	result.isUnknown = result.isUnknown || result.principal == "" && issuance.GetIsMissing()
+	lacksIssuer := issuance.GetIsMissing() || issuance.GetEvent() != nil && issuance.GetEvent().GetPrincipal() == ""
+	result.isUnknown = result.isUnknown || result.principal == "" && lacksIssuer
 	l.origins[id] = result
 	return result, err
 }

@@ -94,6 +94,9 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
 		return nil, err
 	}
+	if p.possibleWriters, err = p.listPossibleWriters(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.planChanges(ctx); err != nil {
 		return nil, fmt.Errorf("plan shard=%d: %w", shard.GetNumber(), err)
 	}
@@ -128,6 +131,8 @@ type planner struct {
 	// suspects traces the writes that the plan undoes to the named principals, and blocked traces those that it brings back, which
 	// precede the target time, to the blocked ones.
 	suspects, blocked *lineage
+	// possibleWriters are the blocked principals that can have made a write which the shard's history lacks.
+	possibleWriters []string
 	// ancestorIssuances is the cache of findAncestorIssuance.
 	ancestorIssuances map[token.ID]*history.Version
 	// reinstatedWrites is the set of those that the plan counts for the current account.

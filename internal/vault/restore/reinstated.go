@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -29,17 +31,16 @@ func (p *planner) planReinstatedWrites(ctx context.Context, s step) error {
 	if s.change == nil || !slices.ContainsFunc(s.change.writers, func(writer history.Writer) bool { return registry.IsRestorePrincipal(writer.Principal) }) {
 		return nil
 	}
-	versions, err := p.readRecordVersions(ctx, s.change.key)
-	if err != nil {
-		return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
-	}
-	for _, version := range listUndoneWrites(versions, p.targetSequence) {
-		found, err := p.blocked.findOrigin(ctx, version.Principal)
+	for version, err := range scanUndoneWrites(p.scanRecordVersions(ctx, s.change.key), p.targetSequence) {
+		var found origin
+		if err == nil {
+			found, err = p.blocked.findOrigin(ctx, version.Principal)
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
 		}
 		p.addReinstatedWrite(version)
-		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || found != origin{}
+		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || found.principal != "" || len(p.listPossibleOrigins(version, found)) > 0
 	}
 	return nil
 }
@@ -68,55 +69,90 @@ func lowerFirstReinstatedTime(plan *vaultv1.RestorePlan, commitTime *timestamppb
 	}
 }
 
-// listUndoneWrites returns the writes through targetSequence that a later restore has undone. versions is newest first, and
-// ends with the record's absence.
-func listUndoneWrites(versions []recordVersion, targetSequence uint64) (undone []*history.Version) {
-	targetIndex := slices.IndexFunc(versions, func(version recordVersion) bool { return version.Sequence <= targetSequence })
-	isUndone := make([]bool, len(versions))
-	for restoreIndex, restored := range versions[:targetIndex] {
-		if !registry.IsRestorePrincipal(restored.Principal) {
-			continue
+// scanUndoneWrites yields the writes through targetSequence that a later restore has undone. It reads versions, which is newest
+// first and ends with the record's absence, up to twice, and only as far back as the restores have gone.
+func scanUndoneWrites(versions iter.Seq2[recordVersion, error], targetSequence uint64) iter.Seq2[*history.Version, error] {
+	return history.NewScan(func(emit func(*history.Version) error) error {
+		endSequences, err := findRestoredSequences(versions, targetSequence)
+		firstEnd := slices.Min(endSequences[:])
+		if err != nil || firstEnd >= targetSequence {
+			return err
 		}
-		for field, value := range restored.fields {
-			// The restore has undone every change of the field since it last had that value.
-			first := restoreIndex + 1
-			count := slices.IndexFunc(versions[first:], func(version recordVersion) bool { return version.fields[field] == value })
-			for index := targetIndex; index < first+count; index++ {
-				isUndone[index] = isUndone[index] || versions[index].fields[field] != versions[index+1].fields[field]
+		var newer recordVersion
+		for version, err := range versions {
+			isUndone := false
+			// The sweep and an image have no principal.
+			if err == nil && newer.Version != nil && newer.Sequence <= targetSequence && newer.Principal != "" {
+				for field, value := range newer.fields {
+					isUndone = isUndone || newer.Sequence > endSequences[field] && value != version.fields[field]
+				}
+			}
+			if isUndone {
+				err = emit(newer.Version)
+			}
+			if newer = version; err != nil || version.Sequence <= firstEnd {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// findRestoredSequences returns, for each field, the oldest version to whose value a restore after targetSequence has returned it,
+// and otherwise targetSequence. A restore has undone every change of the field since it last had that value.
+func findRestoredSequences(versions iter.Seq2[recordVersion, error], targetSequence uint64) (sequences [len(recordFields{})]uint64, _ error) {
+	type fieldValue struct {
+		field int
+		value string
+	}
+	for field := range sequences {
+		sequences[field] = targetSequence
+	}
+	pending := map[fieldValue]bool{}
+	for version, err := range versions {
+		if err != nil || version.Sequence <= targetSequence && len(pending) == 0 {
+			return sequences, err
+		}
+		for field, value := range version.fields {
+			key := fieldValue{field, value}
+			if pending[key] {
+				sequences[field] = min(sequences[field], version.Sequence)
+			}
+			if delete(pending, key); version.Sequence > targetSequence && registry.IsRestorePrincipal(version.Principal) {
+				pending[key] = true
 			}
 		}
 	}
-	for index, version := range versions {
-		// The sweep and an image have no principal.
-		if isUndone[index] && version.Principal != "" {
-			undone = append(undone, version.Version)
-		}
-	}
-	return undone
+	return sequences, nil
 }
 
-// readRecordVersions returns the argument of listUndoneWrites for an account or token row.
-func (p *planner) readRecordVersions(ctx context.Context, key logentry.Key) (versions []recordVersion, err error) {
+// scanRecordVersions returns the argument of scanUndoneWrites for an account or token row.
+func (p *planner) scanRecordVersions(ctx context.Context, key logentry.Key) iter.Seq2[recordVersion, error] {
 	name := string(key.Name)
 	rowKey := logentry.NameKey(logentry.KindAccount, name)
 	if key.Kind == logentry.KindToken {
 		rowKey = logentry.TokenKey(logentry.KindToken, name, key.UID, key.TokenID)
 	}
-	documents := documentHistories{}
-	for version, err := range p.shard.ScanKeyHistory(ctx, rowKey) {
-		var fields recordFields
-		if err == nil && !version.Deleted {
-			fields, err = p.readFields(ctx, key, version, documents)
+	return history.NewScan(func(emit func(recordVersion) error) error {
+		documents := &documentCursor{stop: func() {}}
+		defer func() { documents.stop() }()
+		for version, err := range p.shard.ScanKeyHistory(ctx, rowKey) {
+			var fields recordFields
+			if err == nil && !version.Deleted {
+				fields, err = p.readFields(ctx, key, version, documents)
+			}
+			if err == nil {
+				err = emit(recordVersion{version, fields})
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return nil, err
-		}
-		versions = append(versions, recordVersion{version, fields})
-	}
-	return append(versions, recordVersion{Version: new(history.Version)}), nil
+		return emit(recordVersion{Version: new(history.Version)})
+	})
 }
 
-func (p *planner) readFields(ctx context.Context, key logentry.Key, version *history.Version, documents documentHistories) (recordFields, error) {
+func (p *planner) readFields(ctx context.Context, key logentry.Key, version *history.Version, documents *documentCursor) (recordFields, error) {
 	account := &logentry.AccountRow{Uid: key.UID}
 	documentKey := logentry.TokenKey(logentry.KindTokenDocument, string(key.Name), key.UID, key.TokenID)
 	if key.Kind == logentry.KindAccount {
@@ -129,25 +165,27 @@ func (p *planner) readFields(ctx context.Context, key logentry.Key, version *his
 	return recordFields{fmt.Sprint(account.GetUid()), string(digest[:]), fmt.Sprint(account.GetScopes()), fmt.Sprint(account.GetDisabled())}, err
 }
 
-// documentHistories caches the versions of documents by key, newest first.
-type documentHistories map[string][]*history.Version
+// documentCursor reads the versions of one document at a time, newest first. The caller must call stop.
+type documentCursor struct {
+	key     []byte
+	pull    func() (*history.Version, error, bool)
+	stop    func()
+	current *history.Version
+}
 
 // findDigest returns zero if the document is absent at sequence, which must not increase from one call to the next.
-func (d documentHistories) findDigest(ctx context.Context, shard *history.Shard, key []byte, sequence uint64) (logentry.Digest, error) {
-	versions, isCached := d[string(key)]
-	if !isCached {
-		for version, err := range shard.ScanKeyHistory(ctx, key) {
-			if err != nil {
-				return logentry.Digest{}, err
-			}
-			versions = append(versions, version)
-		}
+func (d *documentCursor) findDigest(ctx context.Context, shard *history.Shard, key []byte, sequence uint64) (digest logentry.Digest, err error) {
+	if !bytes.Equal(key, d.key) {
+		d.stop()
+		d.pull, d.stop = iter.Pull2(shard.ScanKeyHistory(ctx, key))
+		d.key = key
+		d.current, err, _ = d.pull()
 	}
-	for len(versions) > 0 && versions[0].Sequence > sequence {
-		versions = versions[1:]
+	for d.current != nil && d.current.Sequence > sequence {
+		d.current, err, _ = d.pull()
 	}
-	if d[string(key)] = versions; len(versions) == 0 || versions[0].Deleted {
-		return logentry.Digest{}, nil
+	if d.current == nil || d.current.Deleted {
+		return logentry.Digest{}, err
 	}
-	return versions[0].GetDigest(), nil
+	return d.current.GetDigest(), nil
 }

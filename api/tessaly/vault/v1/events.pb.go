@@ -751,7 +751,7 @@ type Issuance struct {
 	Event *Event `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	// The parent is the last one. Empty for a rotation.
 	AncestorTokenIds []string `protobuf:"bytes,2,rep,name=ancestor_token_ids,json=ancestorTokenIds,proto3" json:"ancestor_token_ids,omitempty"`
-	// The issuance is in a gap, or the copy lacks the token and may be behind.
+	// The copy lacks the token, and may be behind the shard's leader.
 	IsMissing     bool `protobuf:"varint,3,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
