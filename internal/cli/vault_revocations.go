@@ -118,6 +118,7 @@ func (r *revocationListOutput) copyPages(ctx context.Context, app *application, 
 	if err := r.addDescendants(ctx, app, request, first.value); err != nil {
 		return err
 	}
+	recordCount := 0
 	var started []<-chan encodedRevocationPage
 	for shard := range first.value.GetShardCount() {
 		for next := uint32(len(started)); next < min(shard+maxParallelRevocationShards, first.value.GetShardCount()); next++ {
@@ -131,7 +132,8 @@ func (r *revocationListOutput) copyPages(ctx context.Context, app *application, 
 				return page.err
 			}
 			r.countPage(page.copyName, page.value)
-			progress.reportCount(r.AccountCount + r.TokenCount)
+			recordCount += len(page.value.GetRecords())
+			progress.reportCount(recordCount)
 		}
 	}
 	return ctx.Err()

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/workers"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
@@ -60,6 +61,8 @@ type revocationLister struct {
 	archivedSequence uint64
 	// getPrefixKeyLengths returns the lengths of the keys of the revoked prefixes.
 	getPrefixKeyLengths func() ([]int, error)
+	// mayHaveWildcards returns the result of hasRevocationByDigest.
+	mayHaveWildcards func() (bool, error)
 	// names maps an account name to a function that returns its *nameHistory, and prefixes maps a prefix to one that returns
 	// the result of readRevocations.
 	names, prefixes sync.Map
@@ -86,8 +89,11 @@ func ListPage(ctx context.Context, shard *history.Shard, request *vaultv1.ListRe
 	if commitTime := shard.GetHead().GetCommitTime(); commitTime != 0 {
 		page.ArchivedThrough = timestamppb.New(time.Unix(0, commitTime))
 	}
-	l.rows, l.pages = shard.SelectHistorySince(convertTime(request.GetStartTime())), &pageBuilder{page: page}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.rows, l.pages = shard.SelectHistorySince(convertTime(request.GetStartTime())), &pageBuilder{page: page, workers: workers.NewPool(ctx.Done())}
 	l.getPrefixKeyLengths = sync.OnceValues(func() ([]int, error) { return l.rows.ListKeyLengths(ctx, logentry.KindPrefixRevocation) })
+	l.mayHaveWildcards = sync.OnceValues(func() (bool, error) { return l.hasRevocationByDigest(ctx) })
 	l.suspects = map[string]bool{request.GetPrincipal(): true}
 	for _, principal := range request.GetDescendantPrincipals() {
 		l.suspects[principal] = true

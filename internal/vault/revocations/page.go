@@ -1,15 +1,16 @@
 package revocations
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/base/workers"
 	"github.com/tessaly/registry/internal/core/logentry"
 )
 
@@ -78,6 +79,7 @@ type pendingRow struct {
 // pageBuilder adds the records of scanned rows to a page, in their order.
 type pageBuilder struct {
 	page      *vaultv1.RevocationPage
+	workers   *workers.Pool
 	pending   []pendingRow
 	byteCount int
 	// deadline is zero before the first row, so that every page advances.
@@ -105,14 +107,17 @@ func (b *pageBuilder) addRow(ctx context.Context, position pagePosition, read re
 
 func (b *pageBuilder) readPendingRows(ctx context.Context) error {
 	rows, records := b.pending, make([]*vaultv1.RevokedRecord, len(b.pending))
-	var group errgroup.Group
+	errs := make([]error, len(rows))
+	var reads sync.WaitGroup
+	reads.Add(len(rows))
 	for index, row := range rows {
-		group.Go(func() (err error) {
-			records[index], err = row.read(ctx)
-			return err
+		b.workers.Start(func() {
+			defer reads.Done()
+			records[index], errs[index] = row.read(ctx)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	reads.Wait()
+	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
 	b.pending = rows[:0]

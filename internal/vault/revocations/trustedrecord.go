@@ -67,24 +67,48 @@ func (r *trustedRecord) applyVersion(version *history.Version, revision uint64, 
 	return false
 }
 
+// maxBufferedDocuments is the number of versions up to which a documentCursor needs no coroutine, whose new stack costs as much as
+// the scan.
+const maxBufferedDocuments = 32
+
 // documentCursor reads the versions of a document in step with those of its record. The caller must call stop.
 type documentCursor struct {
+	versions      versionScan
 	pull          func() (*history.Version, error, bool)
-	stop          func()
+	stopPull      func()
 	current, next *history.Version
 	isStarted     bool
 	err           error
 }
 
-func newDocumentCursor(versions versionScan) *documentCursor {
-	c := new(documentCursor)
-	c.pull, c.stop = iter.Pull2(versions)
-	return c
+func (c *documentCursor) start() {
+	var buffered []*history.Version
+	for version, err := range c.versions {
+		if buffered = append(buffered, version); err != nil || len(buffered) > maxBufferedDocuments {
+			c.pull, c.stopPull = iter.Pull2(c.versions)
+			return
+		}
+	}
+	c.pull = func() (version *history.Version, _ error, hasMore bool) {
+		if hasMore = len(buffered) > 0; hasMore {
+			version, buffered = buffered[0], buffered[1:]
+		}
+		return version, nil, hasMore
+	}
+}
+
+func (c *documentCursor) stop() {
+	if c.stopPull != nil {
+		c.stopPull()
+	}
 }
 
 // advanceTo returns the newest version at or before sequence, or nil. The scan starts with the first call, so
 // it includes every entry that the record's scan does.
 func (c *documentCursor) advanceTo(sequence uint64) *history.Version {
+	if !c.isStarted {
+		c.start()
+	}
 	for !c.isStarted || c.next != nil && c.next.Sequence <= sequence {
 		c.current, c.isStarted = c.next, true
 		c.next, c.err, _ = c.pull()
@@ -106,7 +130,7 @@ func (r *trustedRecord) applyWithDocument(
 
 // replayToken applies a token's versions.
 func replayToken(versions, documentVersions versionScan, classifyVersion originClassifier) (*trustedRecord, error) {
-	record, documents := new(trustedRecord), newDocumentCursor(documentVersions)
+	record, documents := new(trustedRecord), &documentCursor{versions: documentVersions}
 	defer documents.stop()
 	for version, err := range versions {
 		if err != nil {
@@ -144,7 +168,7 @@ type trustedFields struct {
 
 // replayFields reads the versions of the account's name again, through lastSequence.
 func (a *trustedAccount) replayFields(versions, documentVersions versionScan, classifyVersion originClassifier) (*trustedFields, error) {
-	fields, documents := new(trustedFields), newDocumentCursor(documentVersions)
+	fields, documents := new(trustedFields), &documentCursor{versions: documentVersions}
 	defer documents.stop()
 	err := visitAccountRows(versions, classifyVersion, func(version *history.Version, row *logentry.AccountRow, origin versionOrigin) {
 		if version.Sequence > a.lastSequence {

@@ -44,14 +44,26 @@ func (l *revocationLister) listByWildcard(ctx context.Context, after []byte) err
 	return nil
 }
 
-// collectListedDigests returns the digests of the wildcard IDs that the principal revoked in the interval.
-func (l *revocationLister) collectListedDigests(ctx context.Context) (digests map[token.Digest]bool, isComplete bool, err error) {
-	// An ID starts with its expiry, and a wildcard ID has the highest one.
+// getPositionBeforeDigests returns the position after which the revocations by SHA-256 are. An ID starts with its expiry, and
+// theirs have the highest one.
+func (l *revocationLister) getPositionBeforeDigests() []byte {
 	lastExpiring := token.ID(bytes.Repeat([]byte{0xff}, token.IDSize))
 	binary.BigEndian.PutUint32(lastExpiring[:], uint32(token.NoExpiry))
-	after := l.shard.GetPosition(logentry.IDKey(logentry.KindTokenRevocation, lastExpiring))
+	return l.shard.GetPosition(logentry.IDKey(logentry.KindTokenRevocation, lastExpiring))
+}
+
+// hasRevocationByDigest reports whether the shard has any, by any principal.
+func (l *revocationLister) hasRevocationByDigest(ctx context.Context) (bool, error) {
+	for _, err := range l.rows.ScanKindHistories(ctx, logentry.KindTokenRevocation, l.getPositionBeforeDigests()) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// collectListedDigests returns the digests of the wildcard IDs that the principal revoked in the interval.
+func (l *revocationLister) collectListedDigests(ctx context.Context) (digests map[token.Digest]bool, isComplete bool, err error) {
 	digests, rowCount := map[token.Digest]bool{}, 0
-	for row, err := range l.writes.ScanKind(ctx, logentry.KindTokenRevocation, after) {
+	for row, err := range l.writes.ScanKind(ctx, logentry.KindTokenRevocation, l.getPositionBeforeDigests()) {
 		var key logentry.Key
 		var listed *history.Version
 		if err == nil {
@@ -87,8 +99,8 @@ func (l *revocationLister) readTokenOfWildcard(ctx context.Context, id token.ID)
 
 // listCoveringWildcards returns the revocations of a wildcard ID that cover the token with a key and a row.
 func (l *revocationLister) listCoveringWildcards(ctx context.Context, key logentry.Key, row *logentry.TokenRow) (covering []*history.Version, err error) {
-	if row.GetImported() {
-		return nil, nil
+	if mayHaveWildcards, err := l.mayHaveWildcards(); !mayHaveWildcards || row.GetImported() {
+		return nil, err
 	}
 	versions, err := l.readHistory(ctx, logentry.IDKey(logentry.KindTokenRevocation, key.TokenID.Digest().BuildWildcardID()))
 	for _, version := range versions {
