@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/core/registry/registrytest"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
@@ -36,4 +39,22 @@ func TestPlanWithoutTheClusterNamesTheGapAtWhichItEnds(t *testing.T) {
 	requirePlan(2, true)
 	require.NoError(t, shard.Backfill(t.Context(), 2, func(yield func([][]byte, error) bool) { yield(log.Entries[2:4], nil) }))
 	requirePlan(6, false)
+}
+
+func TestPlanOfSomeAccountsReadsNoOther(t *testing.T) {
+	t.Parallel()
+	rows := registrytest.Rows{}
+	for _, name := range []string{"a/1", "a/2", "b/1", "d/outside"} {
+		value, err := (&logentry.AccountRow{Uid: token.BuildUID(token.SlotOf(name), 1)}).MarshalVT()
+		require.NoError(t, err)
+		rows[string(logentry.NameKey(logentry.KindAccount, name))] = value
+	}
+	shard, targetTime := archiveStates(t, rows, registrytest.Rows{})
+	manager := &Manager{options: Options{FindLeader: (&mockLeader{streamErr: io.EOF}).findLeader}}
+	plan, err := manager.planShard(t.Context(), shard, nil, &vaultv1.PlanRestoreRequest{
+		Specification: &tessalyv1.RestoreSpecification{Range: &tessalyv1.KeyRange{End: "c"}, TargetTime: timestamppb.New(targetTime)},
+		Accounts:      []string{"b/1", "a/1", "b/1", "absent", "d/outside"},
+	}, nil)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a/1", "b/1"}, plan.GetRegrantedAccounts())
 }
