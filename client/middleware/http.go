@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessaly/registry/internal/base/wakeup"
 )
 
 // Handler calls next for a request with a valid token, and otherwise answers 401, 403 or, if there is no answer, 503.
@@ -34,14 +36,22 @@ func (a *Authorizer) Handler(next http.Handler) http.Handler {
 				}
 			}()
 		}
+		running, endRunning := context.WithCancel(context.Background())
 		watched.stopWatch = a.watchToken(watch.secret, watch.checkTime, func(refusal *refusalError) {
 			watch.refuse(refusal)
+			// After a failed write, net/http gives a TLS connection a new deadline of 5 s to send its alert.
 			watched.interruptTransfers()
+			for watched.hijacked.Load() == nil && wakeup.Sleep(running, interruptionInterval) {
+				watched.interruptTransfers()
+			}
 		})
 		defer watched.finish()
+		defer endRunning()
 		next.ServeHTTP(watched, request)
 	})
 }
+
+const interruptionInterval = 20 * time.Millisecond
 
 // expiredDeadline interrupts a blocked read or write.
 var expiredDeadline = time.Unix(1, 0)

@@ -2,6 +2,7 @@ package middleware
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -202,4 +203,44 @@ func TestSlowAdmissionNeitherProlongsNorFailsARequest(t *testing.T) {
 			require.Equal(t, delay, time.Since(startTime))
 		})
 	}
+}
+
+// slowChecker answers every check after maxUncheckedDuration.
+type slowChecker struct{ fakeChecker }
+
+func (s *slowChecker) CheckRequired(ctx context.Context, secret string, requirement client.Requirement) (client.CheckResult, error) {
+	time.Sleep(maxUncheckedDuration)
+	return s.fakeChecker.CheckRequired(ctx, secret, requirement)
+}
+
+func TestRequestThatCannotBeWatchedNeverReachesItsHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer valid")
+		New(new(slowChecker), client.Requirement{}).Handler(http.NotFoundHandler()).ServeHTTP(response, request)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	})
+}
+
+func TestRevocationEndsAStalledDownloadOverTLS(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	clientConfig := certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	clientConfig.ServerName = "example.com"
+	synctest.Test(t, func(t *testing.T) {
+		authorizer, checker := newAuthorizer()
+		listener, returned := bufconn.Listen(1<<16), make(chan struct{})
+		server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: authorizer.Handler(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, _ = response.Write(make([]byte, 16<<20))
+			close(returned)
+		}))}
+		go func() { _ = server.Serve(tls.NewListener(listener, certified.TLS)) }()
+		defer server.Close()
+		connection, err := listener.Dial()
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = io.WriteString(tls.Client(connection, clientConfig), "GET / HTTP/1.1\r\nHost: service\r\nAuthorization: Bearer valid\r\n\r\n")
+		require.NoError(t, err)
+		requireEndAfterRevocation(t, checker, func() { <-returned })
+	})
 }

@@ -38,7 +38,9 @@ func (a *Authorizer) admitRequest(parent context.Context, secret string) (contex
 	// An answer after a failover leaves too little of maxUncheckedDuration for the next check.
 	if refusal == nil && time.Since(checkTime) > maxUncheckedDuration-minRecheckDuration {
 		checkTime = time.Now()
-		ctx, refusal = a.checkToken(parent, secret)
+		if ctx, refusal = a.checkToken(parent, secret); refusal == nil && time.Since(checkTime) >= maxUncheckedDuration {
+			refusal = errUnavailable
+		}
 	}
 	if refusal != nil {
 		return nil, nil, refusal
