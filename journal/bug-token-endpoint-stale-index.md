@@ -14,3 +14,6 @@ A first version took the barrier before every issuance without `scope`. That wou
 **Cost.** The median of 100 requests in a row, for a client secret without scopes, was 5.3, 5.1 and 4.2 ms before and 5.0, 4.5 and 4.6 ms after with 12 shards.
 With 120 shards it was 5.4, 7.8 and 6.2 ms before and 6.1, 9.0 and 8.5 ms after. Three nodes shared three cores of a busy machine. If the barrier fails after
 the commit, the caller gets 503, and a token exists whose secret nobody has.
+
+**A fault of the fix.** A model-run test of the core found responses without `scope` in 8 of 300 races with the account's deletion, because the scopes are read again after
+the commit. The planned scopes now stay if the account is gone (`TestResponseHasScopesIfTheAccountIsDeletedMeanwhile`).

@@ -100,8 +100,10 @@ func (s *Service) tryIssuance(ctx context.Context, request *tokenRequest) (*Toke
 	go func() { proofs <- s.state.Synchronize(ctx, planned.shard) }()
 	response, err := s.commitIssuance(ctx, planned)
 	if proof := <-proofs; err == nil {
-		record, _ := s.state.Lookup(planned.parent.id)
-		response.Scope, err = strings.Join(validity.ComputeEffectiveScopes(record.AccountScopes, nil), " "), proof(planned.shard)
+		if record, _ := s.state.Lookup(planned.parent.id); record.Facts.Account.Exists {
+			response.Scope = strings.Join(validity.ComputeEffectiveScopes(record.AccountScopes, nil), " ")
+		}
+		err = proof(planned.shard)
 	}
 	return response, err
 }

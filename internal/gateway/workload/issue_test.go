@@ -217,3 +217,13 @@ func TestRuleWithoutKeysMakesAnotherRulesRefusalUnavailable(t *testing.T) {
 		require.Equal(t, errKeysUnavailable, err)
 	}
 }
+
+func TestResponseHasScopesIfTheAccountIsDeletedMeanwhile(t *testing.T) {
+	service, state := newLaggingService(t)
+	secret, id := state.addSecret()
+	state.updateIndex()
+	state.changeRecord(id, func(record *index.Record) { record.AccountScopes, record.Facts.Account = nil, validity.AccountFacts{} })
+	issued, err := service.IssueToken(t.Context(), url.Values{"grant_type": {grantClientCredentials}, "client_id": {"ledger"}, "client_secret": {secret}}, nil)
+	require.NoError(t, err)
+	require.Equal(t, "read", issued.Scope)
+}
