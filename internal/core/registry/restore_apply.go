@@ -154,7 +154,7 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
 	a.removeGainingReplacement(action)
 	var row logentry.TokenRow
-	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || a.isCreatedAfterFence(&row) {
+	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || a.isCreatedAfterFence(a.fence, &row) {
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
@@ -178,12 +178,6 @@ func (a *stepApplier) hasToken(uid uint64, id token.ID) bool {
 // buildFencedTokenKey returns the key of the row which records that a write after the fence has decided whether a token exists.
 func (a *stepApplier) buildFencedTokenKey(uid uint64, id token.ID) []byte {
 	return logentry.FencedWriteKey(a.fence.GetSequence(), logentry.TokenKey(logentry.KindToken, a.name, uid, id))
-}
-
-// isCreatedAfterFence judges an imported token by its commit time, because all of them have validity.ImportedSequence. A shard's
-// commit times increase strictly.
-func (a *stepApplier) isCreatedAfterFence(row *logentry.TokenRow) bool {
-	return row.GetCreatedSequence() > a.fence.GetSequence() || row.GetImported() && row.GetCreateTime() > a.job.GetFenceTime()
 }
 
 // reportRemovedIssuances reports the tokens that the live UID received after the fence. They end with it.

@@ -129,6 +129,12 @@ func buildFencedIssuanceKey(fence *logentry.RestoreFence, name string, uid uint6
 	return logentry.FencedWriteKey(fence.GetSequence(), logentry.OwnerKey(logentry.KindToken, name, uid))
 }
 
+// isCreatedAfterFence judges an imported token by its commit time, because all of them have validity.ImportedSequence. A shard's
+// commit times increase strictly.
+func (t *transaction) isCreatedAfterFence(fence *logentry.RestoreFence, row *logentry.TokenRow) bool {
+	return row.GetCreatedSequence() > fence.GetSequence() || row.GetImported() && row.GetCreateTime() > t.getJob(fence.GetJobId()).GetFenceTime()
+}
+
 // recordFencedRotation lets the step that removes a token from before the fence find its last replacement. It returns the
 // replacement's TokenRow.FencedOriginalId.
 func (t *transaction) recordFencedRotation(old *tokenRecord, replacementID token.ID) []byte {
@@ -137,7 +143,7 @@ func (t *transaction) recordFencedRotation(old *tokenRecord, replacementID token
 		return nil
 	}
 	originalID := old.id
-	if old.row.GetCreatedSequence() > fence.GetSequence() {
+	if t.isCreatedAfterFence(fence, old.row) {
 		earlierID := t.getFencedRotation(fence, old, old.id).GetOriginalId()
 		if len(earlierID) != token.IDSize {
 			return nil

@@ -160,9 +160,9 @@ func getReport(job *logentry.RestoreJobRow) *tessalyv1.RestoreReport {
 }
 
 // getJob returns the shard's row of a job, or nil.
-func (r *restorer) getJob(jobID string) *logentry.RestoreJobRow {
+func (t *transaction) getJob(jobID string) *logentry.RestoreJobRow {
 	job := new(logentry.RestoreJobRow)
-	if !r.getRow(logentry.NameKey(logentry.KindRestoreJob, jobID), job) {
+	if !t.getRow(logentry.NameKey(logentry.KindRestoreJob, jobID), job) {
 		return nil
 	}
 	return job

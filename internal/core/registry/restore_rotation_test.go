@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/registry/registrytest"
+	"github.com/tessaly/registry/internal/core/token"
 )
 
 func TestTokenRotatedDuringARestoreRegainsNoWithdrawnScope(t *testing.T) {
@@ -76,4 +78,19 @@ func TestRestoreRemovesOnlyReplacementsOfLaterTokensThatGainAScope(t *testing.T)
 			require.Equal(t, test.isRemoved, report.GetOverriddenWriteCount() == 1, "case=%q compares_live_rows=%t", name, comparesLiveRows)
 		}
 	}
+}
+
+func TestRestoreKeepsTheReplacementOfATokenImportedAfterTheFence(t *testing.T) {
+	f := newFixture(t)
+	f.write(createAccount("a", "read", "transfer"))
+	target := maps.Clone(f.Rows)
+	f.write(setScopes("a", "read"))
+	f.openJob(operator, "job", nil)
+	importedID, replacementID := buildImportedID("secret", "a", token.ExpiryAt(f.Now.Add(time.Hour))), f.generateID("a", time.Hour)
+	require.Equal(t, committed, f.submitImportStep(importedID, &tessalyv1.ImportStep{Token: &tessalyv1.ImportedToken{Account: "a"}}))
+	f.write(rotateToken(importedID.String(), replacementID))
+
+	require.Nil(t, f.applySteps("job", registrytest.ComputeRestoreSteps(t, target, f.Rows, registry.NameRange{})...).GetError())
+	require.Zero(t, f.finishJob("job").GetJobs()[0].GetReport().GetOverriddenWriteCount())
+	require.Equal(t, stateActive, f.getToken(replacementID).GetState())
 }
