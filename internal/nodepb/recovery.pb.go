@@ -76,7 +76,9 @@ type InspectGroupsResponse struct {
 	// The vault copies that report to the store.
 	ReachableCopies []string `protobuf:"bytes,31,rep,name=reachable_copies,json=reachableCopies,proto3" json:"reachable_copies,omitempty"`
 	// The epochs that this process has seeded, by shard.
-	SeededEpochs  map[uint32]*SeededEpoch `protobuf:"bytes,32,rep,name=seeded_epochs,json=seededEpochs,proto3" json:"seeded_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SeededEpochs map[uint32]*SeededEpoch `protobuf:"bytes,32,rep,name=seeded_epochs,json=seededEpochs,proto3" json:"seeded_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of reachable_copies whose node for a shard does not report, by shard.
+	SilentCopies  map[uint32]*CopyList `protobuf:"bytes,33,rep,name=silent_copies,json=silentCopies,proto3" json:"silent_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,57 @@ func (x *InspectGroupsResponse) GetSeededEpochs() map[uint32]*SeededEpoch {
 	return nil
 }
 
+func (x *InspectGroupsResponse) GetSilentCopies() map[uint32]*CopyList {
+	if x != nil {
+		return x.SilentCopies
+	}
+	return nil
+}
+
+type CopyList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyList) Reset() {
+	*x = CopyList{}
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyList) ProtoMessage() {}
+
+func (x *CopyList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
+func (*CopyList) Descriptor() ([]byte, []int) {
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CopyList) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type SeededEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -199,7 +252,7 @@ type SeededEpoch struct {
 
 func (x *SeededEpoch) Reset() {
 	*x = SeededEpoch{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +264,7 @@ func (x *SeededEpoch) String() string {
 func (*SeededEpoch) ProtoMessage() {}
 
 func (x *SeededEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[2]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +277,7 @@ func (x *SeededEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeededEpoch.ProtoReflect.Descriptor instead.
 func (*SeededEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SeededEpoch) GetEpoch() uint64 {
@@ -257,7 +310,7 @@ type RunSharedMergeRequest struct {
 
 func (x *RunSharedMergeRequest) Reset() {
 	*x = RunSharedMergeRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +322,7 @@ func (x *RunSharedMergeRequest) String() string {
 func (*RunSharedMergeRequest) ProtoMessage() {}
 
 func (x *RunSharedMergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[3]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +335,7 @@ func (x *RunSharedMergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSharedMergeRequest.ProtoReflect.Descriptor instead.
 func (*RunSharedMergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunSharedMergeRequest) GetEpochs() map[uint32]uint64 {
@@ -324,7 +377,7 @@ type SharedMergeSource struct {
 
 func (x *SharedMergeSource) Reset() {
 	*x = SharedMergeSource{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +389,7 @@ func (x *SharedMergeSource) String() string {
 func (*SharedMergeSource) ProtoMessage() {}
 
 func (x *SharedMergeSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[4]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +402,7 @@ func (x *SharedMergeSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedMergeSource.ProtoReflect.Descriptor instead.
 func (*SharedMergeSource) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SharedMergeSource) GetName() string {
@@ -378,7 +431,7 @@ type RunSharedMergeResponse struct {
 
 func (x *RunSharedMergeResponse) Reset() {
 	*x = RunSharedMergeResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +443,7 @@ func (x *RunSharedMergeResponse) String() string {
 func (*RunSharedMergeResponse) ProtoMessage() {}
 
 func (x *RunSharedMergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[5]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +456,7 @@ func (x *RunSharedMergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSharedMergeResponse.ProtoReflect.Descriptor instead.
 func (*RunSharedMergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunSharedMergeResponse) GetIsComplete() bool {
@@ -441,7 +494,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +506,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[6]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +519,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessedPosition) GetShard() uint32 {
@@ -501,7 +554,7 @@ type CompareHistoryRequest struct {
 
 func (x *CompareHistoryRequest) Reset() {
 	*x = CompareHistoryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +566,7 @@ func (x *CompareHistoryRequest) String() string {
 func (*CompareHistoryRequest) ProtoMessage() {}
 
 func (x *CompareHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[7]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +579,7 @@ func (x *CompareHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CompareHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareHistoryRequest) GetPositions() []*WitnessedPosition {
@@ -556,7 +609,7 @@ type ComparedReplica struct {
 
 func (x *ComparedReplica) Reset() {
 	*x = ComparedReplica{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +621,7 @@ func (x *ComparedReplica) String() string {
 func (*ComparedReplica) ProtoMessage() {}
 
 func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[8]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +634,7 @@ func (x *ComparedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedReplica.ProtoReflect.Descriptor instead.
 func (*ComparedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ComparedReplica) GetShard() uint32 {
@@ -616,7 +669,7 @@ type ReplicaComparison struct {
 
 func (x *ReplicaComparison) Reset() {
 	*x = ReplicaComparison{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +681,7 @@ func (x *ReplicaComparison) String() string {
 func (*ReplicaComparison) ProtoMessage() {}
 
 func (x *ReplicaComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[9]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +694,7 @@ func (x *ReplicaComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaComparison.ProtoReflect.Descriptor instead.
 func (*ReplicaComparison) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaComparison) GetLacksPosition() bool {
@@ -670,7 +723,7 @@ type CompareHistoryResponse struct {
 
 func (x *CompareHistoryResponse) Reset() {
 	*x = CompareHistoryResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +735,7 @@ func (x *CompareHistoryResponse) String() string {
 func (*CompareHistoryResponse) ProtoMessage() {}
 
 func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[10]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +748,7 @@ func (x *CompareHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CompareHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompareHistoryResponse) GetMissingPositions() []*WitnessedPosition {
@@ -724,7 +777,7 @@ type ReadEpochStartRequest struct {
 
 func (x *ReadEpochStartRequest) Reset() {
 	*x = ReadEpochStartRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +789,7 @@ func (x *ReadEpochStartRequest) String() string {
 func (*ReadEpochStartRequest) ProtoMessage() {}
 
 func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[11]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +802,7 @@ func (x *ReadEpochStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartRequest.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadEpochStartRequest) GetShard() uint32 {
@@ -785,7 +838,7 @@ type ReadEpochStartResponse struct {
 
 func (x *ReadEpochStartResponse) Reset() {
 	*x = ReadEpochStartResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +850,7 @@ func (x *ReadEpochStartResponse) String() string {
 func (*ReadEpochStartResponse) ProtoMessage() {}
 
 func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[12]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +863,7 @@ func (x *ReadEpochStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEpochStartResponse.ProtoReflect.Descriptor instead.
 func (*ReadEpochStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadEpochStartResponse) GetEntries() []*logentry.Entry {
@@ -859,7 +912,7 @@ type InspectedReplica struct {
 
 func (x *InspectedReplica) Reset() {
 	*x = InspectedReplica{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +924,7 @@ func (x *InspectedReplica) String() string {
 func (*InspectedReplica) ProtoMessage() {}
 
 func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[13]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +937,7 @@ func (x *InspectedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedReplica.ProtoReflect.Descriptor instead.
 func (*InspectedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectedReplica) GetLeading() bool {
@@ -1013,7 +1066,7 @@ type ReplaceTopologyRequest struct {
 
 func (x *ReplaceTopologyRequest) Reset() {
 	*x = ReplaceTopologyRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1078,7 @@ func (x *ReplaceTopologyRequest) String() string {
 func (*ReplaceTopologyRequest) ProtoMessage() {}
 
 func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[14]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1091,7 @@ func (x *ReplaceTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplaceTopologyRequest) GetExpectedVersion() uint64 {
@@ -1077,7 +1130,7 @@ type ReplaceTopologyResponse struct {
 
 func (x *ReplaceTopologyResponse) Reset() {
 	*x = ReplaceTopologyResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1142,7 @@ func (x *ReplaceTopologyResponse) String() string {
 func (*ReplaceTopologyResponse) ProtoMessage() {}
 
 func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[15]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1155,7 @@ func (x *ReplaceTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 type ReadSharedRevocationsRequest struct {
@@ -1117,7 +1170,7 @@ type ReadSharedRevocationsRequest struct {
 
 func (x *ReadSharedRevocationsRequest) Reset() {
 	*x = ReadSharedRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1182,7 @@ func (x *ReadSharedRevocationsRequest) String() string {
 func (*ReadSharedRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[16]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1195,7 @@ func (x *ReadSharedRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSharedRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadSharedRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{16}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadSharedRevocationsRequest) GetAfterTime() int64 {
@@ -1168,7 +1221,7 @@ type GetShardRecoveryRequest struct {
 
 func (x *GetShardRecoveryRequest) Reset() {
 	*x = GetShardRecoveryRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1233,7 @@ func (x *GetShardRecoveryRequest) String() string {
 func (*GetShardRecoveryRequest) ProtoMessage() {}
 
 func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[17]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1246,7 @@ func (x *GetShardRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetShardRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{17}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetShardRecoveryRequest) GetShard() uint32 {
@@ -1216,7 +1269,7 @@ type AcceptShardLossRequest struct {
 
 func (x *AcceptShardLossRequest) Reset() {
 	*x = AcceptShardLossRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1281,7 @@ func (x *AcceptShardLossRequest) String() string {
 func (*AcceptShardLossRequest) ProtoMessage() {}
 
 func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[18]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1294,7 @@ func (x *AcceptShardLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptShardLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptShardLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{18}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptShardLossRequest) GetShard() uint32 {
@@ -1287,7 +1340,7 @@ type ListImportsRequest struct {
 
 func (x *ListImportsRequest) Reset() {
 	*x = ListImportsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1352,7 @@ func (x *ListImportsRequest) String() string {
 func (*ListImportsRequest) ProtoMessage() {}
 
 func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[19]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1365,7 @@ func (x *ListImportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsRequest.ProtoReflect.Descriptor instead.
 func (*ListImportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{19}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 type ListImportsResponse struct {
@@ -1327,7 +1380,7 @@ type ListImportsResponse struct {
 
 func (x *ListImportsResponse) Reset() {
 	*x = ListImportsResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1392,7 @@ func (x *ListImportsResponse) String() string {
 func (*ListImportsResponse) ProtoMessage() {}
 
 func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[20]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1405,7 @@ func (x *ListImportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImportsResponse.ProtoReflect.Descriptor instead.
 func (*ListImportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{20}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListImportsResponse) GetShardCount() uint32 {
@@ -1387,7 +1440,7 @@ type PendingImport struct {
 
 func (x *PendingImport) Reset() {
 	*x = PendingImport{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1452,7 @@ func (x *PendingImport) String() string {
 func (*PendingImport) ProtoMessage() {}
 
 func (x *PendingImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[21]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1465,7 @@ func (x *PendingImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingImport.ProtoReflect.Descriptor instead.
 func (*PendingImport) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{21}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PendingImport) GetShard() uint32 {
@@ -1450,7 +1503,7 @@ type ImportShardRequest struct {
 
 func (x *ImportShardRequest) Reset() {
 	*x = ImportShardRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1515,7 @@ func (x *ImportShardRequest) String() string {
 func (*ImportShardRequest) ProtoMessage() {}
 
 func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[22]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1528,7 @@ func (x *ImportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardRequest.ProtoReflect.Descriptor instead.
 func (*ImportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{22}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportShardRequest) GetOffer() *ImportOffer {
@@ -1518,7 +1571,7 @@ type ImportOffer struct {
 
 func (x *ImportOffer) Reset() {
 	*x = ImportOffer{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1583,7 @@ func (x *ImportOffer) String() string {
 func (*ImportOffer) ProtoMessage() {}
 
 func (x *ImportOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[23]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1596,7 @@ func (x *ImportOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOffer.ProtoReflect.Descriptor instead.
 func (*ImportOffer) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{23}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportOffer) GetShard() uint32 {
@@ -1605,7 +1658,7 @@ type ImportShardResponse struct {
 
 func (x *ImportShardResponse) Reset() {
 	*x = ImportShardResponse{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1670,7 @@ func (x *ImportShardResponse) String() string {
 func (*ImportShardResponse) ProtoMessage() {}
 
 func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[24]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1683,7 @@ func (x *ImportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportShardResponse.ProtoReflect.Descriptor instead.
 func (*ImportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{24}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportShardResponse) GetRecovery() *logentry.RecoveryRow {
@@ -1667,7 +1720,7 @@ type MergeRevocationsRequest struct {
 
 func (x *MergeRevocationsRequest) Reset() {
 	*x = MergeRevocationsRequest{}
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1732,7 @@ func (x *MergeRevocationsRequest) String() string {
 func (*MergeRevocationsRequest) ProtoMessage() {}
 
 func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodepb_recovery_proto_msgTypes[25]
+	mi := &file_internal_nodepb_recovery_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1745,7 @@ func (x *MergeRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*MergeRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{25}
+	return file_internal_nodepb_recovery_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergeRevocationsRequest) GetShard() uint32 {
@@ -1777,7 +1830,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xc3\a\n" +
+	"\x14InspectGroupsRequest\"\xfe\b\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
@@ -1790,7 +1843,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"formerHost\x12'\n" +
 	"\x0funproven_groups\x18\x1e \x03(\rR\x0eunprovenGroups\x12)\n" +
 	"\x10reachable_copies\x18\x1f \x03(\tR\x0freachableCopies\x12]\n" +
-	"\rseeded_epochs\x18  \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntryR\fseededEpochs\x1a^\n" +
+	"\rseeded_epochs\x18  \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntryR\fseededEpochs\x12]\n" +
+	"\rsilent_copies\x18! \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntryR\fsilentCopies\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +
@@ -1799,7 +1853,12 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a]\n" +
 	"\x11SeededEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.SeededEpochR\x05value:\x028\x01J\x04\b\a\x10\b\"L\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessaly.node.v1.SeededEpochR\x05value:\x028\x01\x1aZ\n" +
+	"\x11SilentCopiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tessaly.node.v1.CopyListR\x05value:\x028\x01J\x04\b\a\x10\b\" \n" +
+	"\bCopyList\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"L\n" +
 	"\vSeededEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fincluded_copies\x18\x02 \x03(\tR\x0eincludedCopies\"\xb9\x02\n" +
@@ -1964,113 +2023,117 @@ func file_internal_nodepb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_recovery_proto_rawDescData
 }
 
-var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_nodepb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_nodepb_recovery_proto_goTypes = []any{
 	(*InspectGroupsRequest)(nil),         // 0: tessaly.node.v1.InspectGroupsRequest
 	(*InspectGroupsResponse)(nil),        // 1: tessaly.node.v1.InspectGroupsResponse
-	(*SeededEpoch)(nil),                  // 2: tessaly.node.v1.SeededEpoch
-	(*RunSharedMergeRequest)(nil),        // 3: tessaly.node.v1.RunSharedMergeRequest
-	(*SharedMergeSource)(nil),            // 4: tessaly.node.v1.SharedMergeSource
-	(*RunSharedMergeResponse)(nil),       // 5: tessaly.node.v1.RunSharedMergeResponse
-	(*WitnessedPosition)(nil),            // 6: tessaly.node.v1.WitnessedPosition
-	(*CompareHistoryRequest)(nil),        // 7: tessaly.node.v1.CompareHistoryRequest
-	(*ComparedReplica)(nil),              // 8: tessaly.node.v1.ComparedReplica
-	(*ReplicaComparison)(nil),            // 9: tessaly.node.v1.ReplicaComparison
-	(*CompareHistoryResponse)(nil),       // 10: tessaly.node.v1.CompareHistoryResponse
-	(*ReadEpochStartRequest)(nil),        // 11: tessaly.node.v1.ReadEpochStartRequest
-	(*ReadEpochStartResponse)(nil),       // 12: tessaly.node.v1.ReadEpochStartResponse
-	(*InspectedReplica)(nil),             // 13: tessaly.node.v1.InspectedReplica
-	(*ReplaceTopologyRequest)(nil),       // 14: tessaly.node.v1.ReplaceTopologyRequest
-	(*ReplaceTopologyResponse)(nil),      // 15: tessaly.node.v1.ReplaceTopologyResponse
-	(*ReadSharedRevocationsRequest)(nil), // 16: tessaly.node.v1.ReadSharedRevocationsRequest
-	(*GetShardRecoveryRequest)(nil),      // 17: tessaly.node.v1.GetShardRecoveryRequest
-	(*AcceptShardLossRequest)(nil),       // 18: tessaly.node.v1.AcceptShardLossRequest
-	(*ListImportsRequest)(nil),           // 19: tessaly.node.v1.ListImportsRequest
-	(*ListImportsResponse)(nil),          // 20: tessaly.node.v1.ListImportsResponse
-	(*PendingImport)(nil),                // 21: tessaly.node.v1.PendingImport
-	(*ImportShardRequest)(nil),           // 22: tessaly.node.v1.ImportShardRequest
-	(*ImportOffer)(nil),                  // 23: tessaly.node.v1.ImportOffer
-	(*ImportShardResponse)(nil),          // 24: tessaly.node.v1.ImportShardResponse
-	(*MergeRevocationsRequest)(nil),      // 25: tessaly.node.v1.MergeRevocationsRequest
-	nil,                                  // 26: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	nil,                                  // 27: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	nil,                                  // 28: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
-	nil,                                  // 29: tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
-	nil,                                  // 30: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	nil,                                  // 31: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	(*Node)(nil),                         // 32: tessaly.node.v1.Node
-	(*logentry.Position)(nil),            // 33: tessaly.logentry.v1.Position
-	(*logentry.Discontinuity)(nil),       // 34: tessaly.logentry.v1.Discontinuity
-	(*logentry.Entry)(nil),               // 35: tessaly.logentry.v1.Entry
-	(*VoterSet)(nil),                     // 36: tessaly.node.v1.VoterSet
-	(*Topology)(nil),                     // 37: tessaly.node.v1.Topology
-	(*logentry.Row)(nil),                 // 38: tessaly.logentry.v1.Row
-	(*logentry.RecoveryRow)(nil),         // 39: tessaly.logentry.v1.RecoveryRow
-	(*logentry.HistoryEnd)(nil),          // 40: tessaly.logentry.v1.HistoryEnd
-	(*WitnessLimit)(nil),                 // 41: tessaly.node.v1.WitnessLimit
+	(*CopyList)(nil),                     // 2: tessaly.node.v1.CopyList
+	(*SeededEpoch)(nil),                  // 3: tessaly.node.v1.SeededEpoch
+	(*RunSharedMergeRequest)(nil),        // 4: tessaly.node.v1.RunSharedMergeRequest
+	(*SharedMergeSource)(nil),            // 5: tessaly.node.v1.SharedMergeSource
+	(*RunSharedMergeResponse)(nil),       // 6: tessaly.node.v1.RunSharedMergeResponse
+	(*WitnessedPosition)(nil),            // 7: tessaly.node.v1.WitnessedPosition
+	(*CompareHistoryRequest)(nil),        // 8: tessaly.node.v1.CompareHistoryRequest
+	(*ComparedReplica)(nil),              // 9: tessaly.node.v1.ComparedReplica
+	(*ReplicaComparison)(nil),            // 10: tessaly.node.v1.ReplicaComparison
+	(*CompareHistoryResponse)(nil),       // 11: tessaly.node.v1.CompareHistoryResponse
+	(*ReadEpochStartRequest)(nil),        // 12: tessaly.node.v1.ReadEpochStartRequest
+	(*ReadEpochStartResponse)(nil),       // 13: tessaly.node.v1.ReadEpochStartResponse
+	(*InspectedReplica)(nil),             // 14: tessaly.node.v1.InspectedReplica
+	(*ReplaceTopologyRequest)(nil),       // 15: tessaly.node.v1.ReplaceTopologyRequest
+	(*ReplaceTopologyResponse)(nil),      // 16: tessaly.node.v1.ReplaceTopologyResponse
+	(*ReadSharedRevocationsRequest)(nil), // 17: tessaly.node.v1.ReadSharedRevocationsRequest
+	(*GetShardRecoveryRequest)(nil),      // 18: tessaly.node.v1.GetShardRecoveryRequest
+	(*AcceptShardLossRequest)(nil),       // 19: tessaly.node.v1.AcceptShardLossRequest
+	(*ListImportsRequest)(nil),           // 20: tessaly.node.v1.ListImportsRequest
+	(*ListImportsResponse)(nil),          // 21: tessaly.node.v1.ListImportsResponse
+	(*PendingImport)(nil),                // 22: tessaly.node.v1.PendingImport
+	(*ImportShardRequest)(nil),           // 23: tessaly.node.v1.ImportShardRequest
+	(*ImportOffer)(nil),                  // 24: tessaly.node.v1.ImportOffer
+	(*ImportShardResponse)(nil),          // 25: tessaly.node.v1.ImportShardResponse
+	(*MergeRevocationsRequest)(nil),      // 26: tessaly.node.v1.MergeRevocationsRequest
+	nil,                                  // 27: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	nil,                                  // 28: tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	nil,                                  // 29: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	nil,                                  // 30: tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntry
+	nil,                                  // 31: tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	nil,                                  // 32: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	nil,                                  // 33: tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	(*Node)(nil),                         // 34: tessaly.node.v1.Node
+	(*logentry.Position)(nil),            // 35: tessaly.logentry.v1.Position
+	(*logentry.Discontinuity)(nil),       // 36: tessaly.logentry.v1.Discontinuity
+	(*logentry.Entry)(nil),               // 37: tessaly.logentry.v1.Entry
+	(*VoterSet)(nil),                     // 38: tessaly.node.v1.VoterSet
+	(*Topology)(nil),                     // 39: tessaly.node.v1.Topology
+	(*logentry.Row)(nil),                 // 40: tessaly.logentry.v1.Row
+	(*logentry.RecoveryRow)(nil),         // 41: tessaly.logentry.v1.RecoveryRow
+	(*logentry.HistoryEnd)(nil),          // 42: tessaly.logentry.v1.HistoryEnd
+	(*WitnessLimit)(nil),                 // 43: tessaly.node.v1.WitnessLimit
 }
 var file_internal_nodepb_recovery_proto_depIdxs = []int32{
-	32, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
-	26, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
-	6,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	6,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	27, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
-	28, // 5: tessaly.node.v1.InspectGroupsResponse.seeded_epochs:type_name -> tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
-	29, // 6: tessaly.node.v1.RunSharedMergeRequest.epochs:type_name -> tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
-	4,  // 7: tessaly.node.v1.RunSharedMergeRequest.sources:type_name -> tessaly.node.v1.SharedMergeSource
-	33, // 8: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
-	6,  // 9: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
-	8,  // 10: tessaly.node.v1.CompareHistoryRequest.replica:type_name -> tessaly.node.v1.ComparedReplica
-	33, // 11: tessaly.node.v1.ComparedReplica.position:type_name -> tessaly.logentry.v1.Position
-	34, // 12: tessaly.node.v1.ReplicaComparison.discontinuities:type_name -> tessaly.logentry.v1.Discontinuity
-	6,  // 13: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
-	9,  // 14: tessaly.node.v1.CompareHistoryResponse.replica:type_name -> tessaly.node.v1.ReplicaComparison
-	33, // 15: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
-	35, // 16: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
-	36, // 17: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
-	30, // 18: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
-	37, // 19: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
-	21, // 20: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
-	31, // 21: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
-	23, // 22: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
-	38, // 23: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
-	33, // 24: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
-	33, // 25: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
-	39, // 26: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
-	38, // 27: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
-	40, // 28: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	13, // 29: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	2,  // 30: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
-	41, // 31: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 32: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	7,  // 33: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	11, // 34: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	14, // 35: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	16, // 36: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	3,  // 37: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
-	17, // 38: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	18, // 39: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	25, // 40: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	19, // 41: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	22, // 42: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	25, // 43: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 44: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	10, // 45: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	12, // 46: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	15, // 47: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	38, // 48: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	5,  // 49: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
-	39, // 50: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	39, // 51: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	39, // 52: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	20, // 53: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	24, // 54: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	39, // 55: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	44, // [44:56] is the sub-list for method output_type
-	32, // [32:44] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 0: tessaly.node.v1.InspectGroupsResponse.node:type_name -> tessaly.node.v1.Node
+	27, // 1: tessaly.node.v1.InspectGroupsResponse.replicas:type_name -> tessaly.node.v1.InspectGroupsResponse.ReplicasEntry
+	7,  // 2: tessaly.node.v1.InspectGroupsResponse.gateway_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	7,  // 3: tessaly.node.v1.InspectGroupsResponse.vault_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	28, // 4: tessaly.node.v1.InspectGroupsResponse.unmerged_shards:type_name -> tessaly.node.v1.InspectGroupsResponse.UnmergedShardsEntry
+	29, // 5: tessaly.node.v1.InspectGroupsResponse.seeded_epochs:type_name -> tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry
+	30, // 6: tessaly.node.v1.InspectGroupsResponse.silent_copies:type_name -> tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntry
+	31, // 7: tessaly.node.v1.RunSharedMergeRequest.epochs:type_name -> tessaly.node.v1.RunSharedMergeRequest.EpochsEntry
+	5,  // 8: tessaly.node.v1.RunSharedMergeRequest.sources:type_name -> tessaly.node.v1.SharedMergeSource
+	35, // 9: tessaly.node.v1.WitnessedPosition.position:type_name -> tessaly.logentry.v1.Position
+	7,  // 10: tessaly.node.v1.CompareHistoryRequest.positions:type_name -> tessaly.node.v1.WitnessedPosition
+	9,  // 11: tessaly.node.v1.CompareHistoryRequest.replica:type_name -> tessaly.node.v1.ComparedReplica
+	35, // 12: tessaly.node.v1.ComparedReplica.position:type_name -> tessaly.logentry.v1.Position
+	36, // 13: tessaly.node.v1.ReplicaComparison.discontinuities:type_name -> tessaly.logentry.v1.Discontinuity
+	7,  // 14: tessaly.node.v1.CompareHistoryResponse.missing_positions:type_name -> tessaly.node.v1.WitnessedPosition
+	10, // 15: tessaly.node.v1.CompareHistoryResponse.replica:type_name -> tessaly.node.v1.ReplicaComparison
+	35, // 16: tessaly.node.v1.ReadEpochStartRequest.position:type_name -> tessaly.logentry.v1.Position
+	37, // 17: tessaly.node.v1.ReadEpochStartResponse.entries:type_name -> tessaly.logentry.v1.Entry
+	38, // 18: tessaly.node.v1.InspectedReplica.logged_voters:type_name -> tessaly.node.v1.VoterSet
+	32, // 19: tessaly.node.v1.InspectedReplica.witness_limits:type_name -> tessaly.node.v1.InspectedReplica.WitnessLimitsEntry
+	39, // 20: tessaly.node.v1.ReplaceTopologyRequest.topology:type_name -> tessaly.node.v1.Topology
+	22, // 21: tessaly.node.v1.ListImportsResponse.imports:type_name -> tessaly.node.v1.PendingImport
+	33, // 22: tessaly.node.v1.ListImportsResponse.seed_names:type_name -> tessaly.node.v1.ListImportsResponse.SeedNamesEntry
+	24, // 23: tessaly.node.v1.ImportShardRequest.offer:type_name -> tessaly.node.v1.ImportOffer
+	40, // 24: tessaly.node.v1.ImportShardRequest.rows:type_name -> tessaly.logentry.v1.Row
+	35, // 25: tessaly.node.v1.ImportOffer.position:type_name -> tessaly.logentry.v1.Position
+	35, // 26: tessaly.node.v1.ImportOffer.head:type_name -> tessaly.logentry.v1.Position
+	41, // 27: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
+	40, // 28: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
+	42, // 29: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
+	14, // 30: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	3,  // 31: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
+	2,  // 32: tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntry.value:type_name -> tessaly.node.v1.CopyList
+	43, // 33: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 34: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	8,  // 35: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	12, // 36: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	15, // 37: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	17, // 38: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	4,  // 39: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
+	18, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	19, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	26, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	20, // 43: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	23, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	26, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 46: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	11, // 47: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	13, // 48: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	16, // 49: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	40, // 50: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	6,  // 51: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
+	41, // 52: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	41, // 53: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	41, // 54: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	21, // 55: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	25, // 56: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	41, // 57: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	46, // [46:58] is the sub-list for method output_type
+	34, // [34:46] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }
@@ -2080,14 +2143,14 @@ func file_internal_nodepb_recovery_proto_init() {
 	}
 	file_internal_nodepb_raft_proto_init()
 	file_internal_nodepb_topology_proto_init()
-	file_internal_nodepb_recovery_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_nodepb_recovery_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_recovery_proto_rawDesc), len(file_internal_nodepb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -38,6 +38,8 @@ type copyReport struct {
 	heads       map[uint32]*logentry.Position
 	// headTimes is keyed like heads, and has the contactTime of each. A copy's nodes report different shards.
 	headTimes map[uint32]time.Duration
+	// lastHeadTime is the latest of headTimes.
+	lastHeadTime time.Duration
 	// isInOtherEpoch is keyed like heads.
 	isInOtherEpoch map[uint32]bool
 	// awaitedReportCounts is keyed like heads, and set by expireHeads.
@@ -64,7 +66,7 @@ func (c *copyReports) recordContact(name string, now time.Duration, request *nod
 	for shard, head := range request.GetHeads() {
 		// The decoded hash aliases the request.
 		report.heads[shard] = &logentry.Position{Sequence: head.GetSequence(), CommitTime: head.GetCommitTime(), Hash: bytes.Clone(head.GetHash())}
-		report.headTimes[shard] = now
+		report.headTimes[shard], report.lastHeadTime = now, now
 		report.isInOtherEpoch[shard] = slices.Contains(request.GetOtherEpochShards(), shard)
 		if report.awaitedReportCounts[shard] > 0 {
 			report.awaitedReportCounts[shard]--
@@ -142,6 +144,23 @@ func (s *Store) ListReachableCopies() (names []string, isComplete bool) {
 	}
 	slices.Sort(names)
 	return names, now-c.startTime >= copyContactTimeout
+}
+
+// ListSilentCopies returns the vault copies that have lately reported other shards, but not this one. Its node is then unreachable.
+func (s *Store) ListSilentCopies(shard uint32) []string {
+	return s.copyReports.listSilentCopies(shard, s.options.Clock.Monotonic())
+}
+
+func (c *copyReports) listSilentCopies(shard uint32, now time.Duration) (names []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, report := range c.reports {
+		headTime, isReported := report.headTimes[shard]
+		if len(report.headTimes) > 0 && now-report.lastHeadTime < copyContactTimeout && (!isReported || now-headTime >= copyContactTimeout) {
+			names = append(names, report.name)
+		}
+	}
+	return names
 }
 
 // ListArchivedPositions returns the heads that vault copies have reported since the store started.

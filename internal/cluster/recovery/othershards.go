@@ -77,10 +77,14 @@ func (m *Manager) checkOtherShardsLed(stores inventory, epochs map[uint32]uint64
 	return nil
 }
 
-// listReachableCopies returns the vault copies that report to one of the stores, sorted.
-func (s inventory) listReachableCopies() (copies []string) {
+// listReachableCopies returns the vault copies that report the shard to one of the stores, sorted.
+func (s inventory) listReachableCopies(shard uint32) (copies []string) {
 	for _, answer := range s {
-		copies = append(copies, answer.ReachableCopies...)
+		for _, name := range answer.ReachableCopies {
+			if !slices.Contains(answer.SilentCopies[shard].GetNames(), name) {
+				copies = append(copies, name)
+			}
+		}
 	}
 	slices.Sort(copies)
 	return slices.Compact(copies)
@@ -88,7 +92,7 @@ func (s inventory) listReachableCopies() (copies []string) {
 
 // listUnincludedCopies returns the reachable copies whose history of the shard the first state of epoch may lack.
 func (s inventory) listUnincludedCopies(shard uint32, epoch uint64) []string {
-	return slices.DeleteFunc(s.listReachableCopies(), func(name string) bool {
+	return slices.DeleteFunc(s.listReachableCopies(shard), func(name string) bool {
 		return slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool {
 			seeded := answer.SeededEpochs[shard]
 			return seeded.GetEpoch() == epoch && slices.Contains(seeded.GetIncludedCopies(), name)
@@ -108,7 +112,18 @@ func (s inventory) listIncludedCopies(shard uint32, recovery *logentry.RecoveryR
 			}
 		}
 	}
-	return slices.DeleteFunc(s.listReachableCopies(), func(name string) bool { return !isIncluded[name] })
+	return slices.DeleteFunc(s.listReachableCopies(shard), func(name string) bool { return !isIncluded[name] })
+}
+
+// listSilentCopies returns nodepb.InspectGroupsResponse.SilentCopies.
+func (m *Manager) listSilentCopies() map[uint32]*nodepb.CopyList {
+	copies := map[uint32]*nodepb.CopyList{}
+	for shard := range m.options.Topology.Get().GetShardCount() {
+		if names := m.options.Store.ListSilentCopies(shard); len(names) > 0 {
+			copies[shard] = &nodepb.CopyList{Names: names}
+		}
+	}
+	return copies
 }
 
 // listSeededEpochs returns nodepb.InspectGroupsResponse.SeededEpochs.

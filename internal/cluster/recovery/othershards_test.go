@@ -65,3 +65,12 @@ func TestFirstStateIncludesOnlyReachableCopiesThatEndBeforeItsLoss(t *testing.T)
 	recovery := &logentry.RecoveryRow{MissingSince: 50, SourceEnd: &logentry.HistoryEnd{CommittedSequence: 5}}
 	require.Equal(t, []string{"equal"}, answers.listIncludedCopies(0, recovery))
 }
+
+func TestCopyIsUnreachableForAShardThatItReportsToNoStore(t *testing.T) {
+	stores := inventory{
+		{ReachableCopies: []string{"a", "b", "c"}, SilentCopies: map[uint32]*nodepb.CopyList{1: {Names: []string{"b", "c"}}}},
+		{ReachableCopies: []string{"a", "b", "c"}, SilentCopies: map[uint32]*nodepb.CopyList{1: {Names: []string{"b"}}}},
+	}
+	require.Equal(t, []string{"a", "b", "c"}, stores.listReachableCopies(0))
+	require.Equal(t, []string{"a", "c"}, stores.listReachableCopies(1))
+}

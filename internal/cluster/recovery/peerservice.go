@@ -40,6 +40,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
 		response.ReachableCopies, _ = options.Store.ListReachableCopies()
+		response.SilentCopies = s.manager.listSilentCopies()
 		response.SeededEpochs = s.manager.listSeededEpochs()
 		response.UnmergedShards = s.manager.describeUnmergedShards(current)
 		response.UnprovenGroups = options.Store.ListUnprovenGroups()
@@ -106,6 +107,7 @@ func (s *peerService) AcceptShardLoss(ctx context.Context, request *nodepb.Accep
 			CommitTime: commitTime,
 		}
 		acceptance.ReachableCopies, acceptance.IsReachabilityKnown = options.Store.ListReachableCopies()
+		acceptance.SilentCopies = options.Store.ListSilentCopies(request.Shard)
 		return registry.AcceptLoss(reader, acceptance)
 	})
 }

@@ -125,6 +125,8 @@ type Acceptance struct {
 
 	ExpectsVault    bool
 	ReachableCopies []string
+	// SilentCopies are the reachable ones whose node for this shard is not.
+	SilentCopies []string
 	// IsReachabilityKnown is false if the leader's store has not run for long enough to hear from every reachable copy.
 	IsReachabilityKnown bool
 }
@@ -133,7 +135,8 @@ type Acceptance struct {
 // the others says nothing about an unreachable one. Only the operator may go on without it.
 func (a *Acceptance) checkCopies(row *logentry.RecoveryRow) error {
 	hasVault := a.ExpectsVault || len(a.ReachableCopies) > 0 || row.GetMayLackVaultRevocations() || HasVaultTakenPart(row)
-	switch reachable := ListPendingCopies(row, a.ReachableCopies); {
+	reachable := slices.DeleteFunc(ListPendingCopies(row, a.ReachableCopies), func(name string) bool { return slices.Contains(a.SilentCopies, name) })
+	switch {
 	case a.WithoutVault || !hasVault || len(reachable) == 0 && HasEveryCopyMerged(row):
 		return nil
 	case len(reachable) > 0:

@@ -115,12 +115,15 @@ func TestAcceptanceNeedsTheRevocationsOfTheVault(t *testing.T) {
 		acceptance        registry.Acceptance
 		expectedError     string
 	}{
-		"a quarantine of the first release":  {expectedError: "no copy has sent"},
-		"copies of an earlier release":       {acceptance: registry.Acceptance{ReachableCopies: vaultCopies, AllowsMissingCopies: true}, expectedError: "upgraded"},
-		"an absent copy":                     {mergedCopies: vaultCopies[:1], expectedError: "[b]"},
-		"an absent copy is allowed":          {mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
-		"every copy":                         {mergedCopies: vaultCopies},
-		"no vault any more":                  {acceptance: registry.Acceptance{WithoutVault: true}},
+		"a quarantine of the first release": {expectedError: "no copy has sent"},
+		"copies of an earlier release":      {acceptance: registry.Acceptance{ReachableCopies: vaultCopies, AllowsMissingCopies: true}, expectedError: "upgraded"},
+		"an absent copy":                    {mergedCopies: vaultCopies[:1], expectedError: "[b]"},
+		"an absent copy is allowed":         {mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true, IsReachabilityKnown: true}},
+		"every copy":                        {mergedCopies: vaultCopies},
+		"no vault any more":                 {acceptance: registry.Acceptance{WithoutVault: true}},
+		"approved, and a copy's node is down": {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{
+			ReachableCopies: vaultCopies, SilentCopies: vaultCopies[1:], AllowsMissingCopies: true, IsReachabilityKnown: true,
+		}},
 		"approved, and a copy has returned":  {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{ReachableCopies: vaultCopies}, expectedError: "[b]"},
 		"approved, and a new leader":         {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{AllowsMissingCopies: true}, expectedError: "just started"},
 		"approved, and a copy is absent":     {hasVaultTakenPart: true, mergedCopies: vaultCopies[:1], acceptance: registry.Acceptance{IsReachabilityKnown: true}, expectedError: "[b]"},

@@ -254,3 +254,19 @@ func TestUnreadableManifestOfNeededEntriesDoesNotExpire(t *testing.T) {
 	restoreManifest()
 	f.requireRecovered(10)
 }
+
+// The lost manifest is the one that has opened the gap. Its image is replaced.
+func TestGapThatPrecededALossIsNoDamage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.write(10)
+	f.skip(10)
+	manifests, position := f.listFiles("manifests"), f.log.GetHead()
+	f.write(10)
+	f.hideFiles(manifests[len(manifests)-1])
+	f.signLosses()
+	if !f.shard.IsRestorable(position.GetSequence()) {
+		require.NoError(t, f.shard.AddImage(t.Context(), historytest.NewCheckedImage(position, yieldOnce(f.log.ComputeRows(position.GetSequence())))))
+	}
+	require.Equal(t, [][2]uint64{{11, 20}}, listGapBounds(f.shard.ListGaps()))
+	f.requireIntact()
+}

@@ -79,7 +79,7 @@ func (s *Shard) RetryLostObjects(ctx context.Context) error {
 			if manifest, err = s.options.readManifest(ctx, s.number, number); err == nil {
 				content, isKnown, err = describeContent(manifest.GetSegment()), true, s.recoverEntries(ctx, manifest)
 			} else if !isKnown && isFailedRead(err) {
-				content = s.options.estimateContent(ctx, s.number, s.GetState(), lost)
+				content = s.options.estimateContent(ctx, s.number, s.GetState(), lost).lostContent
 			}
 		}
 		if isFailedRead(err) {
@@ -116,15 +116,34 @@ func listLostManifests(state *vaultpb.ShardState) iter.Seq2[*vaultpb.NumberRange
 	}
 }
 
+// contentEstimate is what unreadable manifests may have added.
+type contentEstimate struct {
+	lostContent
+	// earlierGaps existed while those manifests were intact, so they lack nothing of their content.
+	earlierGaps []Gap
+}
+
+func (e contentEstimate) isMissingFrom(state *vaultpb.ShardState) bool {
+	return lacksBase(state, e.last) || slices.ContainsFunc(listGaps(state), func(gap Gap) bool {
+		return gap.overlapsContent(e.lostContent) && !slices.ContainsFunc(e.earlierGaps, func(earlier Gap) bool {
+			return earlier.After.GetSequence() <= gap.After.GetSequence() && gap.Last.GetSequence() <= earlier.Last.GetSequence()
+		})
+	})
+}
+
 // estimateContent bounds the entries of a range of unreadable manifests by the states before and after it.
-func (o *Options) estimateContent(ctx context.Context, shard uint32, state *vaultpb.ShardState, lost *vaultpb.NumberRange) lostContent {
+func (o *Options) estimateContent(ctx context.Context, shard uint32, state *vaultpb.ShardState, lost *vaultpb.NumberRange) contentEstimate {
 	after := state
-	content := lostContent{last: getHead(after).GetSequence(), isEstimate: true}
+	content := contentEstimate{lostContent: lostContent{last: getHead(after).GetSequence(), isEstimate: true}}
 	if next, err := o.readManifest(ctx, shard, lost.GetLast()+1); err == nil {
 		after, content.last = next.GetState(), getHead(next.GetState()).GetSequence()
 		// A node that could not read its newest manifests has continued from an earlier head.
 		if next.GetPreviousNumber() < lost.GetLast() {
 			content.last++
+		} else if !slices.ContainsFunc(after.GetLostManifests(), func(signed *vaultpb.NumberRange) bool {
+			return signed.GetFirst() <= lost.GetLast() && lost.GetFirst() <= signed.GetLast()
+		}) {
+			content.earlierGaps = listGaps(after)
 		}
 	}
 	if previous, err := o.readManifest(ctx, shard, lost.GetFirst()-1); err == nil {
@@ -140,21 +159,23 @@ func (o *Options) estimateContent(ctx context.Context, shard uint32, state *vaul
 
 // listUnrepairedLosses returns the objects that were signed as lost, and whose content state still lacks.
 func (o *Options) listUnrepairedLosses(ctx context.Context, shard uint32, state *vaultpb.ShardState) (losses []Damage, err error) {
-	estimates := map[*vaultpb.NumberRange]lostContent{}
+	estimates := map[*vaultpb.NumberRange]contentEstimate{}
 	for lost, number := range listLostManifests(state) {
-		object, content := o.formatManifestName(shard, number), estimates[lost]
+		object, isMissing := o.formatManifestName(shard, number), false
 		switch manifest, err := o.readManifest(ctx, shard, number); {
 		case err == nil && manifest.GetSegment() == nil:
 			continue
 		case err == nil:
-			object, content = locateSegmentObject(manifest.GetSegment()).Name, describeContent(manifest.GetSegment())
+			object, isMissing = locateSegmentObject(manifest.GetSegment()).Name, describeContent(manifest.GetSegment()).isMissingFrom(state)
 		case !isDamage(err):
 			return nil, err
-		case !content.isEstimate:
-			content = o.estimateContent(ctx, shard, state, lost)
-			estimates[lost] = content
+		default:
+			if !estimates[lost].isEstimate {
+				estimates[lost] = o.estimateContent(ctx, shard, state, lost)
+			}
+			isMissing = estimates[lost].isMissingFrom(state)
 		}
-		if content.isMissingFrom(state) || content.isEstimate && lacksBase(state, content.last) {
+		if isMissing {
 			losses = append(losses, Damage{Manifest: number, Object: object, Err: errUnrepairedLoss})
 		}
 	}
