@@ -8,12 +8,17 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxWriteBytes is the size of one request to the disk, which no fsync can overtake.
-const maxWriteBytes = 128 << 10
+const (
+	// maxWriteBytes is the size of one request to the disk, which no fsync can overtake.
+	maxWriteBytes = 128 << 10
+	// maxWriteDelay bounds the time for which a file's writes between two syncs wait for those of other files. It adds to the vault's lag.
+	maxWriteDelay = 100 * time.Millisecond
+)
 
 var writes requestQueue
 
@@ -21,6 +26,8 @@ var writes requestQueue
 type file struct {
 	vfs.File
 	isDirect bool
+	// writeDelay is how long the writes since the last SyncData have waited.
+	writeDelay time.Duration
 }
 
 // Wrap returns a file whose Write and ReadAt bypass the page cache, until the kernel refuses one for the alignment
@@ -43,14 +50,20 @@ func (f *file) Write(data []byte) (writtenCount int, err error) {
 }
 
 func (f *file) writePart(data []byte) (int, error) {
-	writes.acquire(len(data))
-	defer writes.release(len(data))
+	startTime := time.Now()
+	defer writes.release(writes.acquire(len(data), maxWriteDelay-f.writeDelay))
+	f.writeDelay += time.Since(startTime)
 	count, err := f.File.Write(data)
 	if !f.fallBack(err) {
 		return count, err
 	}
 	remainingCount, err := f.File.Write(data[count:])
 	return count + remainingCount, err
+}
+
+func (f *file) SyncData() error {
+	f.writeDelay = 0
+	return f.File.SyncData()
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {

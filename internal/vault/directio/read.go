@@ -5,12 +5,16 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // minDirectReadSize is the size from which a read bypasses the page cache. Go aligns such buffers to a page.
 const minDirectReadSize = 64 << 10
+
+// maxReadDelay bounds the wait of a bulk read for the others, one of which may have stalled.
+const maxReadDelay = time.Second
 
 var bulkReads requestQueue
 
@@ -41,8 +45,7 @@ func StartBulkReads(ctx context.Context) (_ context.Context, finish func()) {
 func ReadFileAt(ctx context.Context, fileSystem vfs.FS, path string, buffer []byte, offset int64) error {
 	reader, isBulk := ctx.Value(bulkReaderKey{}).(*bulkReader)
 	if isBulk {
-		bulkReads.acquire(len(buffer))
-		defer bulkReads.release(len(buffer))
+		defer bulkReads.release(bulkReads.acquire(len(buffer), maxReadDelay))
 		if len(buffer) < minDirectReadSize {
 			return reader.readAt(fileSystem, path, buffer, offset)
 		}
