@@ -161,7 +161,8 @@ func (o *Options) estimateContent(ctx context.Context, shard uint32, state *vaul
 func (o *Options) listUnrepairedLosses(ctx context.Context, shard uint32, state *vaultpb.ShardState) (losses []Damage, err error) {
 	estimates := map[*vaultpb.NumberRange]contentEstimate{}
 	for lost, number := range listLostManifests(state) {
-		object, isMissing := o.formatManifestName(shard, number), false
+		var isMissing bool
+		object := o.formatManifestName(shard, number)
 		switch manifest, err := o.readManifest(ctx, shard, number); {
 		case err == nil && manifest.GetSegment() == nil:
 			continue
