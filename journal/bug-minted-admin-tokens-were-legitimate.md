@@ -26,7 +26,8 @@ archives the token's shard answers each step. The command line traces forward fo
 Every copy must select the same accounts for a job. A shard can have archived a token's use before another has its issuance, so a lookup that finds no token
 waits for that shard to reach its leader. If it cannot, the job's attempt fails and is repeated.
 
-**Cost.** Two index lookups for each distinct token that wrote in the range. Only an operator can issue an admin token, so the selection of accounts and both
+**Cost.** Two index lookups for each distinct token that wrote in the range, or one beside the scan for an account's own earlier token.
+Only an operator can issue an admin token, so the selection of accounts and both
 forward traces are skipped unless an operator is named. A copy of the previous release still selects only the named principal's accounts.
 
 **What remains.** The stores block by name. `restore open` without a vault profile cannot find the admin tokens, and a job has at most 64 names.

@@ -9,7 +9,7 @@
 | A page of events reached 66 MB. | It had no byte limit. | It ends at 1 MiB. One batch can exceed 4 MiB, so a caller that sets `start_index` also gets pages that end within an entry. | `TestEventPageFitsTheDefaultMessageLimit`, `TestEventPageEndsWithinALargeEntry` |
 | A page of `account export` had one account, or was refused, if documents were large. | Every shard returned at least one document. | A page lists names first, and then reads the documents of the first ones from their shards only. | `TestPageWithLargeDocumentsHasSeveralAccounts` |
 | A search for a scope that nothing has took 98 s. | It decoded every token. | No token grants more than its account, so it scans accounts, and only the tokens of those with the scope. | `TestSearchForAScopeReadsOnlyTheAccountsThatHaveIt` |
-| `vault timeline` took 50 s after a bulk load and a restore. | After any restore it planned the whole range, to find undone writes. | It skips a restore to a later time, and plans only the accounts that another has written, or that job's range if they exceed 10,000. | `TestPlanOfSomeAccountsReadsNoOther` |
+| `vault timeline` took 50 s after a bulk load and a restore. | After any restore it planned the whole range, to find undone writes. | It skips a restore to a later time, and plans only the accounts that another has written, or that job's range if they exceed 10,000. | `TestTimelinePlansOnlyWhatARestoreCanHaveUndone` |
 | A plan held every version of a row that a restore had written. | It compared each restore with all of them. | It streams them, and stops at the restored version. | `TestSearchForUndoneWritesEndsAtTheRestoredVersion` |
 
 `token revoke --issued-by` has [its own entry](tracing-issued-tokens.md).

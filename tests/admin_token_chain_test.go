@@ -124,3 +124,22 @@ func TestBlockCoversAThiefsAdminTokens(t *testing.T) {
 	_, err := chain.lastClient.WriteBatch(c.ctx, []client.Operation{client.IssueToken{Account: "pay/a", TTL: time.Hour}})
 	require.ErrorContains(t, err, "is blocked by restore")
 }
+
+func TestDividedCopyTracesAThiefsAdminTokenOnItsOtherNode(t *testing.T) {
+	const accountCount = 24
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 4})
+	profile := "TESSALY_VAULT_CONFIG=" + c.startDividedCopy()
+	c.vaultRunner.environment, c.runner.environment = []string{profile}, append(c.runner.environment, profile)
+	c.writeInBulk(accountCount, func(index int) client.Operation { return client.CreateAccount{Name: formatBulkName(index)} })
+	chain := c.mintAdminChain()
+	var minted client.WriteResult
+	for index := range accountCount {
+		minted = c.writeWith(chain.lastClient, client.IssueToken{Account: formatBulkName(index)})
+	}
+	c.waitForArchive(c.commitWrite(client.RotateToken{TokenID: minted.TokenID}).CommitTime)
+
+	var issued issuerRevocationOutput
+	c.runner.decodeJSON(&issued, exitSuccess, "token", "revoke", "--issued-by", chain.last, "--since", formatTime(chain.targetTime), "--dry-run")
+	require.Equal(t, accountCount+1, issued.TokenCount)
+	require.EqualValues(t, accountCount+1, c.restorePrefix("app/", chain.targetTime, "--changed-by", chain.thief).TokensRemoved)
+}

@@ -69,6 +69,10 @@ func ListDerivedIssuances(ctx context.Context, shard *history.Shard, request *va
 		startsEarlier := extent.GetAfter().GetSequence() == 0 || extent.GetAfter().GetCommitTime() < request.GetStartTime()
 		return startsEarlier && extent.GetLast().GetCommitTime() >= request.GetEndTime()
 	})
+	r.rotations = make(map[string]*vaultv1.Event, len(request.GetReplacedTokenIds()))
+	for _, idText := range request.GetReplacedTokenIds() {
+		r.rotations[idText] = nil
+	}
 	for _, idText := range request.GetReplacedTokenIds() {
 		if err := r.addRotation(ctx, idText); err != nil {
 			return nil, fmt.Errorf("find the rotation of token_id=%s: %w", idText, err)
@@ -99,7 +103,8 @@ type issuanceReader struct {
 	page      *vaultv1.IssuancePage
 	deadline  time.Time
 	byteCount int
-	// rotations has the rotations of the last entry that was read, by the replaced token.
+	// rotations has a key for each of the request's tokens, and its rotation once an entry that was read has one. A batch can
+	// rotate thousands.
 	rotations map[string]*vaultv1.Event
 }
 
@@ -151,12 +156,12 @@ func (r *issuanceReader) loadRotations(ctx context.Context, sequence uint64) err
 	reader := entryReader{shard: r.shard, entry: entry, rows: map[string][]byte{}, filter: &vaultv1.EventFilter{
 		Operations: []string{logentry.FormatOperation(logentry.OperationType_OPERATION_TYPE_ROTATE_TOKEN)},
 	}}
-	r.rotations = map[string]*vaultv1.Event{}
 	for event, err := range reader.scanEvents(ctx) {
 		if err != nil {
 			return err
+		} else if _, isRequested := r.rotations[event.GetReplacedTokenId()]; isRequested {
+			r.rotations[event.GetReplacedTokenId()] = event
 		}
-		r.rotations[event.GetReplacedTokenId()] = event
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type accountChanges struct {
 	// target is the account row at the target time, or nil if the name had none.
 	target      *logentry.AccountRow
 	blockedUIDs []uint64
+	// tokenUID is that of the last token among the changes.
+	tokenUID uint64
 }
 
 // scanAccounts yields the selected accounts with changes, from the name start on.
@@ -75,6 +77,9 @@ func (c *comparison) isSelected(ctx context.Context, account *accountChanges) (b
 	}
 	var unknownErr error
 	for _, writer := range account.writers {
+		if err := c.excludeEarlierTokens(ctx, c.selection, account.name, account.tokenUID, parsePrincipalID(writer.Principal)); err != nil {
+			return false, err
+		}
 		found, err := c.selection.findOrigin(ctx, writer.Principal)
 		if err != nil || found.principal != "" {
 			return err == nil, err
@@ -97,6 +102,7 @@ func (a *accountChanges) addChange(change *rowChange, maxRows int) {
 	if logentry.IsDocument(change.key.Kind) {
 		return
 	}
+	a.tokenUID = change.key.UID
 	for _, writer := range change.writers {
 		if index, found := a.writerIndexes[writer.Principal]; found {
 			a.writers[index].WriteCount += writer.WriteCount

@@ -297,7 +297,7 @@ func (p *planner) listPossibleWriters(ctx context.Context) (principals []string,
 	}
 	for _, principal := range p.blocked.named {
 		var issuance *vaultv1.Issuance
-		for _, id := range registry.ListBlockedTokenIDs([]string{principal}) {
+		for _, id := range parsePrincipalID(principal) {
 			if issuance, err = p.blocked.findIssuance(ctx, id); err != nil {
 				return nil, fmt.Errorf("find the issuance of blocked token_id=%s: %w", id, err)
 			}

@@ -130,6 +130,9 @@ func (p *planner) findNamedAncestorIssuer(ctx context.Context, change *rowChange
 		// The history may lack the ancestors.
 		row.AncestorIds = nil
 	}
+	if err := p.excludeEarlierTokens(ctx, p.suspects, string(change.key.Name), change.key.UID, row.ListAncestors()); err != nil {
+		return "", err
+	}
 	found, err := p.suspects.findTokenOrigin(ctx, issuer, row.ListAncestors())
 	return found.principal, err
 }

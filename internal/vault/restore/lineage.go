@@ -68,10 +68,36 @@ func (l *lineage) findOrigin(ctx context.Context, principal string) (origin, err
 
 // findTokenOrigin returns the origin of a token with this issuer and these ancestors.
 func (l *lineage) findTokenOrigin(ctx context.Context, issuer string, ancestorIDs []token.ID) (origin, error) {
+	l.trimCache()
+	return l.traceSources(ctx, issuer, ancestorIDs)
+}
+
+func (l *lineage) trimCache() {
 	if l.origins == nil || len(l.origins) > maxCachedOrigins {
 		l.origins = map[token.ID]origin{}
 	}
-	return l.traceSources(ctx, issuer, ancestorIDs)
+}
+
+// parsePrincipalID returns the ID of a principal that is a token, and otherwise none.
+func parsePrincipalID(principal string) []token.ID {
+	return registry.ListBlockedTokenIDs([]string{principal})
+}
+
+// excludeEarlierTokens tells a lineage from the target time which of ids an account had then. Most tokens that write are client
+// secrets of the account itself. This lookup reads beside the scan, whereas their issuances are anywhere in the history.
+func (c *comparison) excludeEarlierTokens(ctx context.Context, l *lineage, name string, uid uint64, ids []token.ID) error {
+	l.trimCache()
+	for _, id := range ids {
+		if _, isCached := l.origins[id]; isCached || id.Slot() != token.SlotOf(name) {
+			continue
+		}
+		if _, found, err := c.shard.GetVersion(ctx, logentry.TokenKey(logentry.KindToken, name, uid, id), c.targetSequence); err != nil {
+			return fmt.Errorf("read token_id=%s at the target time: %w", id, err)
+		} else if found {
+			l.origins[id] = origin{}
+		}
+	}
+	return nil
 }
 
 func (l *lineage) traceSources(ctx context.Context, issuer string, ancestorIDs []token.ID) (result origin, err error) {
@@ -80,12 +106,7 @@ func (l *lineage) traceSources(ctx context.Context, issuer string, ancestorIDs [
 	} else if slices.Contains(l.named, issuer) {
 		return origin{principal: issuer}, nil
 	}
-	if idText, isToken := registry.CutTokenPrincipal(issuer); isToken {
-		if id, err := token.ParseID(idText); err == nil {
-			ancestorIDs = append(slices.Clip(ancestorIDs), id)
-		}
-	}
-	for _, id := range ancestorIDs {
+	for _, id := range slices.Concat(ancestorIDs, parsePrincipalID(issuer)) {
 		found, err := l.traceToken(ctx, id)
 		if err != nil || found.principal != "" {
 			return found, err

@@ -10,7 +10,9 @@ import (
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/core/registry/registrytest"
 	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/vault/history"
 )
@@ -70,4 +72,23 @@ func TestNamedPrincipalIsNeverSummedWithTheOthers(t *testing.T) {
 	request := &vaultv1.PlanRestoreRequest{Specification: &tessalyv1.RestoreSpecification{ChangedByPrincipal: "operator:thief"}}
 	total := MergePlans(request, []*vaultv1.RestorePlan{many, {RemovedTokens: map[string]uint64{"operator:thief": 7}}})
 	require.EqualValues(t, 7, total.GetRemovedTokens()["operator:thief"])
+}
+
+func TestAccountsOwnEarlierTokenIsNotTraced(t *testing.T) {
+	_, secretID := token.Generate(token.SlotOf("a"), token.NoExpiry)
+	_, adminID := token.Generate(token.SlotOf("a"), token.NoExpiry)
+	shard, _ := archiveStates(t, registrytest.Rows{string(logentry.TokenKey(logentry.KindToken, "a", 1, secretID)): {0x20, 1}})
+	var tracedIDs []token.ID
+	principals := []string{"operator:thief"}
+	c := &comparison{shard: shard, targetSequence: 1, principals: principals}
+	c.selection = &lineage{named: principals, findIssuance: func(_ context.Context, id token.ID) (*vaultv1.Issuance, error) {
+		tracedIDs = append(tracedIDs, id)
+		return &vaultv1.Issuance{Event: &vaultv1.Event{CommitTime: 1, Principal: principals[0]}}, nil
+	}}
+	// The admin token is in another account of the same slot.
+	writers := []history.Writer{{Principal: "token:" + secretID.String()}, {Principal: "token:" + adminID.String()}}
+	isSelected, err := c.isSelected(t.Context(), &accountChanges{name: "a", tokenUID: 1, writers: writers})
+	require.NoError(t, err)
+	require.True(t, isSelected)
+	require.Equal(t, []token.ID{adminID}, tracedIDs)
 }
