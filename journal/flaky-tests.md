@@ -104,3 +104,13 @@ The first guess was a second cause: a connection in backoff failed the call at o
 `TestDuplicateIsRefusedWhileThePeerReconnectsToTheAddress` failed 20 of 20 runs before that, and none of 20 after. The stress run was not repeated.
 
 In both remaining failures the rightful process was stopped too. The failed call is the likely cause, so waiting for the connection is the next thing to try with this fix in place.
+
+## Streams that ended on starved cores
+
+`TestStreamKeepsOrderAcrossItsConnectionAndTheSharedLink` and `TestStreamUsesItsOwnConnectionUnlessBothNodesShare` each failed once with `EOF`, which only says that the stream has ended. They now print the cause.
+
+With 16 test processes of 32 threads on one core, the 12 at normal priority passed 120 of 120 runs. The four at `nice 12` failed 14 of 29. Each printed cause was `nothing received for 3s`, or a connection that the other end had closed. Those
+processes had about 0.5% of a core, so the thread of a reader or a sender can wait for 3 s while that of the monitor runs. An end that sends nothing for that long has failed by design, and no message was lost or reordered.
+
+Looking for unread bytes in the kernel would excuse only a starved reader, and would keep the stream of a blocked handler open forever. So the product is unchanged, and the tests of shared links, which are about order, use a silence timeout of
+one minute. Under the same starvation they then passed 16 of 16 runs. `TestSilentPartitionEndsStreamsAndHeals` and `TestIdleDirectStreamStaysOpen` keep the default.

@@ -43,6 +43,8 @@ type Connection struct {
 	name, authority   string
 	resolveAddress    func() (string, error)
 	directCredentials credentials.TransportCredentials
+	// silenceTimeout applies to each direct stream.
+	silenceTimeout time.Duration
 	// multiplexer and members are those of the Pool, or nil.
 	multiplexer *Multiplexer
 	members     *topology.Cache
@@ -57,7 +59,7 @@ type Connection struct {
 // Dial returns a connection to the node with the given name; an empty name accepts any node of the
 // cluster. resolveAddress is called for each connection attempt.
 func Dial(identity *pki.Credentials, name string, resolveAddress func() (string, error)) (*Connection, error) {
-	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress}
+	c := &Connection{name: name, authority: "node." + name, resolveAddress: resolveAddress, silenceTimeout: maxSilentIntervals * probeInterval}
 	directConfig := c.newClientConfig(identity, listProtocols(getDirectProtocol)...)
 	directConfig.DynamicRecordSizingDisabled = true
 	c.directCredentials = identity.TransportCredentials(directConfig)

@@ -124,8 +124,8 @@ func (s *directStream) getEndReason() error {
 	return status.FromContextError(s.ctx.Err()).Err()
 }
 
-// monitorPeer exchanges probes until the stream ends, and then closes the connection.
-func (s *directStream) monitorPeer() {
+// monitorPeer exchanges probes until the stream ends or has read nothing for silenceTimeout, and then closes the connection.
+func (s *directStream) monitorPeer(silenceTimeout time.Duration) {
 	ticker := clock.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
@@ -136,8 +136,8 @@ func (s *directStream) monitorPeer() {
 		case <-ticker.C:
 			ticker.Advance()
 		}
-		if s.socket.CountSilentInterval() >= maxSilentIntervals {
-			_ = s.fail(fmt.Errorf("nothing received for %s", maxSilentIntervals*probeInterval))
+		if time.Duration(s.socket.CountSilentInterval())*probeInterval >= silenceTimeout {
+			_ = s.fail(fmt.Errorf("nothing received for %s", silenceTimeout))
 		} else {
 			s.sendProbe()
 			s.attachLink()

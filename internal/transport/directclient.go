@@ -37,7 +37,7 @@ func (c *Connection) NewStream(ctx context.Context, description *grpc.StreamDesc
 	err = stream.writeFrame(frameOpen, fmt.Appendf(make([]byte, frameHeaderSize), "%s %s", wireVersion, method))
 	go func() {
 		defer stopWatching()
-		stream.monitorPeer()
+		stream.monitorPeer(c.silenceTimeout)
 	}()
 	if err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ type NodeServer struct {
 	multiplexer *Multiplexer
 	// members is set by RequireFormatLevel.
 	members *topology.Cache
+	// silenceTimeout applies to each direct stream.
+	silenceTimeout time.Duration
 	// ctx is the parent of every direct stream.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -79,7 +81,7 @@ func (d dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credent
 	_ = raw.SetDeadline(time.Time{}) // An error means that the socket is closed, which the first read reports.
 	ctx := peer.NewContext(d.server.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
 	stream := newDirectStream(ctx, socket, connection)
-	go stream.monitorPeer()
+	go stream.monitorPeer(d.server.silenceTimeout)
 	go d.server.serveDirectStream(stream)
 	return nil, nil, credentials.ErrConnDispatched
 }

@@ -48,6 +48,15 @@ func startLinkedNodes(t *testing.T, unsharedNames ...string) *linkedNodes {
 	for name, listener := range listeners {
 		credentials := authority.IssueCredentials(t, pki.Identity{Role: pki.RoleNode, Name: name})
 		pool, server, method := NewPool(credentials, topology.NewCache(), addresses), NewNodeServer(credentials), sinkDescription
+		// On saturated cores a thread can wait for longer than the default, which its peer must take for a failure.
+		server.silenceTimeout = linkTestTimeout
+		for peerName := range addresses {
+			for _, lane := range []Lane{LaneAppend, LaneControl} {
+				connection, err := pool.DialNode(peerName, lane)
+				require.NoError(t, err)
+				connection.(*Connection).silenceTimeout = linkTestTimeout
+			}
+		}
 		method.Handler = func(_ any, stream grpc.ServerStream) error {
 			handle, typed := <-nodes.handlers, &grpc.GenericServerStream[wrapperspb.BytesValue, wrapperspb.BytesValue]{ServerStream: stream}
 			err := ReceiveAll(stream.Context(), typed.Recv, func(message *wrapperspb.BytesValue) error { return handle(message.GetValue()) })
@@ -133,7 +142,7 @@ func sendNumberedMessages(t *testing.T, open func(handle func([]byte) error) (di
 		value := make([]byte, []int{8, 8, 8, 8, 500, 500, 4 << 10, 40 << 10, maxLinkFrameBytes}[random.IntN(9)])
 		binary.LittleEndian.PutUint64(value, number)
 		DelayNextSend(stream.Context(), []time.Duration{0, time.Millisecond, time.Hour}[random.IntN(3)])
-		require.NoError(t, stream.SendMsg(wrapperspb.Bytes(value)))
+		require.NoError(t, stream.SendMsg(wrapperspb.Bytes(value)), "cause=%v", context.Cause(stream.Context()))
 	}
 	require.NoError(t, stream.CloseSend())
 	require.Equal(t, io.EOF, receiveValue(t, result))

@@ -53,7 +53,7 @@ var gatewayServices = []string{
 // NewNodeServer returns the server for the node listener. Vault nodes may call only the vault-facing services, gateway
 // certificates only gatewayServices, and nodes all other services of package tessaly.node.v1.
 func NewNodeServer(credentials *pki.Credentials) *NodeServer {
-	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}}
+	server := &NodeServer{credentials: credentials, directHandlers: map[string]func(grpc.ServerStream) error{}, silenceTimeout: maxSilentIntervals * probeInterval}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config := credentials.NodeServerConfig()
 	config.NextProtos = slices.Concat(listProtocols(getDirectProtocol), listProtocols(getGRPCProtocol)) // gRPC adds HTTP/2.
