@@ -595,9 +595,11 @@ type LedGroup struct {
 	// The voters, of the incoming side if the configuration is joint.
 	VoterIds []uint64 `protobuf:"fixed64,5,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	// The members that could not take a failed voter's part at once.
-	LaggingIds    []uint64 `protobuf:"fixed64,6,rep,packed,name=lagging_ids,json=laggingIds,proto3" json:"lagging_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaggingIds []uint64 `protobuf:"fixed64,6,rep,packed,name=lagging_ids,json=laggingIds,proto3" json:"lagging_ids,omitempty"`
+	// The learners whose disk or links are too slow for a promotion.
+	SlowLearnerIds []uint64 `protobuf:"fixed64,7,rep,packed,name=slow_learner_ids,json=slowLearnerIds,proto3" json:"slow_learner_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedGroup) Reset() {
@@ -668,6 +670,13 @@ func (x *LedGroup) GetVoterIds() []uint64 {
 func (x *LedGroup) GetLaggingIds() []uint64 {
 	if x != nil {
 		return x.LaggingIds
+	}
+	return nil
+}
+
+func (x *LedGroup) GetSlowLearnerIds() []uint64 {
+	if x != nil {
+		return x.SlowLearnerIds
 	}
 	return nil
 }
@@ -925,7 +934,7 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"hasEntries\x12(\n" +
 	"\x10lacks_next_entry\x18\x02 \x01(\bR\x0elacksNextEntry\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xbc\x01\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xe6\x01\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1d\n" +
@@ -934,7 +943,8 @@ const file_internal_nodepb_membership_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
 	"\tvoter_ids\x18\x05 \x03(\x06R\bvoterIds\x12\x1f\n" +
 	"\vlagging_ids\x18\x06 \x03(\x06R\n" +
-	"laggingIds\"\x99\x03\n" +
+	"laggingIds\x12(\n" +
+	"\x10slow_learner_ids\x18\a \x03(\x06R\x0eslowLearnerIds\"\x99\x03\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\badd_node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\aaddNode\x128\n" +
 	"\vupdate_node\x18\x02 \x01(\v2\x15.tessaly.node.v1.NodeH\x00R\n" +

@@ -670,6 +670,15 @@ func (m *LedGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowLearnerIds) > 0 {
+		for iNdEx := len(m.SlowLearnerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SlowLearnerIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowLearnerIds)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.LaggingIds) > 0 {
 		for iNdEx := len(m.LaggingIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1229,6 +1238,9 @@ func (m *LedGroup) SizeVT() (n int) {
 	}
 	if len(m.LaggingIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LaggingIds)*8)) + len(m.LaggingIds)*8
+	}
+	if len(m.SlowLearnerIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SlowLearnerIds)*8)) + len(m.SlowLearnerIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3182,6 +3194,58 @@ func (m *LedGroup) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingIds", wireType)
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SlowLearnerIds = append(m.SlowLearnerIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SlowLearnerIds) == 0 {
+					m.SlowLearnerIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SlowLearnerIds = append(m.SlowLearnerIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLearnerIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -5469,6 +5533,58 @@ func (m *LedGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingIds", wireType)
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SlowLearnerIds = append(m.SlowLearnerIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SlowLearnerIds) == 0 {
+					m.SlowLearnerIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SlowLearnerIds = append(m.SlowLearnerIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowLearnerIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -30,7 +30,9 @@ type movePlanner struct {
 	replaceAfter  time.Duration
 	votersPerZone int
 	// usableIDs lists the stores that are not draining.
-	usableIDs     []uint64
+	usableIDs []uint64
+	// isSlow holds the stores that some leader would not promote.
+	isSlow        map[uint64]bool
 	replicaCounts map[uint64]int
 	moves         []move
 	// capacity is the number of further moves that may start.
@@ -94,11 +96,16 @@ func (o *outage) recordFailure(failureTime, now time.Duration) {
 func planMoves(view *clusterView, replaceAfter time.Duration) []move {
 	planner := &movePlanner{
 		view: view, replaceAfter: replaceAfter, votersPerZone: GetVotersPerZone(view.topology), usableIDs: listUsableStores(view.topology.Nodes),
-		replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves,
+		isSlow: map[uint64]bool{}, replicaCounts: map[uint64]int{}, capacity: maxConcurrentMoves,
 	}
 	for _, shard := range view.topology.Shards {
 		for _, storeID := range shard.StoreIds {
 			planner.replicaCounts[storeID]++
+		}
+	}
+	for _, led := range view.leaders {
+		for _, storeID := range led.SlowLearnerIds {
+			planner.isSlow[storeID] = true
 		}
 	}
 	for group := range view.groups {
@@ -128,7 +135,7 @@ func (p *movePlanner) countRunningMoves(group uint32) int {
 
 func (p *movePlanner) canReceive(storeID uint64) bool {
 	store := p.view.stores[storeID]
-	return store.stable && !store.diskStalled && !store.lowOnSpace
+	return store.stable && !store.diskStalled && !store.lowOnSpace && !p.isSlow[storeID]
 }
 
 func (p *movePlanner) isReliable(storeID uint64) bool {

@@ -205,3 +205,32 @@ func TestMovesOntoAStoreThatHasRunLowOnSpaceBlockNoOtherDrain(t *testing.T) {
 	findNode(view.topology, "b1").Draining = true
 	require.Len(t, planMoves(view, testReplaceAfter), maxConcurrentMoves)
 }
+
+// A store with slow links answers every probe, and stays a learner of all its groups.
+func TestDemotedStoreBlocksNoOtherDrain(t *testing.T) {
+	const slowID = 301
+	current, err := PlanCluster("test", buildUpgradedNodes(3, 2, 2), 12, 2)
+	require.NoError(t, err)
+	findNode(current, "a1").Draining = true
+	view := buildSettledView(current, nil)
+	for group, placed := range view.groups {
+		view.leaders[uint32(group)] = describeLedGroup(multiraft.Status{
+			Configuration: multiraft.Configuration{Voters: subtractIDs(placed.StoreIds, []uint64{slowID}), Learners: []uint64{slowID}},
+			Followers:     []multiraft.FollowerStatus{{StoreID: slowID, IsLearner: true, Active: true, SlowFor: demotionTimeout}},
+		}, placed.StoreIds)
+	}
+	require.Len(t, planMoves(view, testReplaceAfter), maxConcurrentMoves)
+}
+
+func TestMovesOntoASlowStoreStopAndBlockNoOtherDrain(t *testing.T) {
+	current := buildTopology(t, 24, 2, 2, 1)
+	findNode(current, "a1").Draining = true
+	view, started := startMoves(t, current, nil)
+	view.leaders[started[0].group].SlowLearnerIds = []uint64{102}
+	findNode(view.topology, "b1").Draining = true
+	moves := planMoves(view, testReplaceAfter)
+	require.Len(t, moves, maxConcurrentMoves)
+	for _, planned := range moves {
+		require.Equal(t, "b2", planned.to.Name)
+	}
+}

@@ -114,19 +114,23 @@ func describeLedGroup(status multiraft.Status, placed []uint64) *nodepb.LedGroup
 	configuration := status.Configuration
 	members := slices.Concat(configuration.Voters, configuration.OutgoingVoters, configuration.Learners)
 	slices.Sort(members)
-	var laggingIDs []uint64
+	var laggingIDs, slowLearnerIDs []uint64
 	for _, follower := range status.Followers {
 		if !follower.CaughtUp {
 			laggingIDs = append(laggingIDs, follower.StoreID)
 		}
+		if follower.IsLearner && follower.IsSlow() {
+			slowLearnerIDs = append(slowLearnerIDs, follower.StoreID)
+		}
 	}
 	return &nodepb.LedGroup{
-		LaggingIds:   laggingIDs,
-		Group:        status.Group,
-		AppliedIndex: status.AppliedIndex,
-		MemberIds:    slices.Compact(members),
-		VoterIds:     configuration.Voters,
-		Settled:      !configuration.IsJoint() && len(configuration.Learners) == 0 && haveSameIDs(configuration.Voters, placed),
+		LaggingIds:     laggingIDs,
+		SlowLearnerIds: slowLearnerIDs,
+		Group:          status.Group,
+		AppliedIndex:   status.AppliedIndex,
+		MemberIds:      slices.Compact(members),
+		VoterIds:       configuration.Voters,
+		Settled:        !configuration.IsJoint() && len(configuration.Learners) == 0 && haveSameIDs(configuration.Voters, placed),
 	}
 }
 
