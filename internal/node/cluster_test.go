@@ -49,6 +49,7 @@ type clusterStatus struct {
 type nodeStatus struct {
 	Name               string
 	Reachable, Ready   bool
+	Draining           bool
 	Problems           []string
 	ReplicaCount       int     `json:"replica_count"`
 	LeaderCount        int     `json:"leader_count"`

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -225,6 +227,18 @@ func TestAddDrainAndRemove(t *testing.T) {
 	c.stopNode("b1")
 	c.requireChecks("b2", expected)
 	c.requireChecks("b2", c.issueTokens("second"))
+}
+
+// The drained store learns of each change later than the node that answers.
+func TestStatusShowsTheDrainOfItsTopologyVersion(t *testing.T) {
+	c := startTestCluster(t, "a2,roles=store")
+	endpoint := c.loadConfig("b1").Listen.GRPCAddress
+	for _, flag := range slices.Repeat([]string{"--detach", "--cancel"}, 4) {
+		c.runSuccessfully("cluster", "drain-node", "a2", flag, "--endpoint", endpoint)
+		var status clusterStatus
+		require.NoError(t, json.Unmarshal([]byte(c.runSuccessfully("cluster", "status", "--json", "--endpoint", endpoint)), &status))
+		require.Equal(t, flag == "--detach", status.findNode("a2").Draining, "flag=%s", flag)
+	}
 }
 
 func TestDeadStoreIsReplacedAndRefilled(t *testing.T) {

@@ -144,6 +144,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 				result.Nodes[index] = describeMember(member)
 				result.Nodes[index].Problems = []string{"unreachable: " + status.Convert(err).Message()}
 			}
+			result.Nodes[index].Draining = member.Draining // The node may have an earlier topology.
 		})
 	}
 	calls.Wait()
