@@ -45,7 +45,7 @@ func searchOrder(writes, reads []*history.Event, timeout time.Duration) porcupin
 	}
 	slices.Sort(commitTimes)
 	var initial searchState
-	for _, event := range sortByStart(writes, reads) {
+	for _, event := range sortByStart(postponeUnknownIssues(writes, reads), reads) {
 		operation := &searchOperation{event: event, start: event.Start, end: getLatestEffect(event)}
 		if hasCommitTime(event) {
 			operation.earlierCount, _ = slices.BinarySearch(commitTimes, event.Result.CommitTime)
@@ -63,6 +63,31 @@ func searchOrder(writes, reads []*history.Event, timeout time.Duration) porcupin
 		Equal: func(a, b any) bool { return a.(searchState).Equal(b.(searchState).State) },
 		Hash:  func(state any) uint64 { return state.(searchState).Hash() },
 	}, operations, timeout)
+}
+
+// postponeUnknownIssues lets an unanswered issue or rotation start with the last read that finds its token absent before any deletion
+// of it. Every linearization has it after that read, and the search would otherwise try it at each earlier position.
+func postponeUnknownIssues(writes, reads []*history.Event) []*history.Event {
+	postponed := slices.Clone(writes)
+	for position, write := range writes {
+		if write.Outcome != history.Unknown || write.Kind != history.IssueToken && write.Kind != history.RotateToken {
+			continue
+		}
+		tokenID, deletionTime, issue := write.Request.NewTokenID, endOfTime, *write
+		for _, deletion := range writes {
+			if deletion.Kind == history.DeleteToken && deletion.Request.TokenID == tokenID && deletion.Outcome != history.Rejected {
+				deletionTime = min(deletionTime, deletion.Start)
+			}
+		}
+		for _, read := range reads {
+			isAbsent := (read.Kind == history.Check || read.Kind == history.GetToken) && read.Result.State == history.StateAbsent
+			if isAbsent && read.Request.TokenID == tokenID && read.End < deletionTime {
+				issue.Start = max(issue.Start, read.Start)
+			}
+		}
+		postponed[position] = &issue
+	}
+	return postponed
 }
 
 // hasCommitTime excludes a prefix revocation, whose commit time is not that of one shard, a tombstone, which is not in

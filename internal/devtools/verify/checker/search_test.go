@@ -67,3 +67,16 @@ func TestPruningKeepsTheVerdict(t *testing.T) {
 	}
 	require.Greater(t, min(verdictCounts[porcupine.Ok], verdictCounts[porcupine.Illegal]), 500)
 }
+
+// A quarantine leaves such issues, and only the last reads show that none has committed.
+func TestUnknownIssuesOfAbsentTokensDoNotMultiplyTheSearch(t *testing.T) {
+	var s script
+	s.add(1, 2, history.CreateAccount, history.Request{})
+	for index := range 40 {
+		s.addUnknown(10, 11, history.IssueToken, history.Request{NewTokenID: fmt.Sprint(index)})
+		s.add(100+2*index, 101+2*index, history.UpdateAccount, history.Request{Document: fmt.Sprint(index)})
+		s.addCheck(1000, 1001, history.StateAbsent).Request.TokenID = fmt.Sprint(index)
+	}
+	isWrite, isRead := func(event *history.Event) bool { return event.Kind.IsWrite() }, func(event *history.Event) bool { return event.Kind.IsRead() }
+	require.Equal(t, porcupine.Ok, searchOrder(filterEvents(s.events, isWrite), filterEvents(s.events, isRead), searchTimeout))
+}
