@@ -206,3 +206,31 @@ func TestRequirements(t *testing.T) {
 		}, []string{Revocation, Linearizability}},
 	})
 }
+
+func TestAdminRevocationAfterALoss(t *testing.T) {
+	// The loss may include each write from 100 ms to 200 ms.
+	buildScript := func(updateStart, updateEnd, revocationStart, useStart int, outcome history.Outcome) func(*script) {
+		return func(s *script) {
+			s.addLoss()
+			s.add(updateStart, updateEnd, history.UpdateToken, history.Request{TokenID: "t", Document: "second"})
+			s.add(revocationStart, revocationStart+1, history.RevokeToken, tokenRequest)
+			s.add(useStart, useStart+1, history.UseAdminToken, history.Request{Account: testAccount, TokenID: "t"}).Outcome = outcome
+		}
+	}
+	commitLate := func(revocationStart int) func(*script) {
+		return func(s *script) {
+			buildScript(150, 151, revocationStart, 500, history.Rejected)(s)
+			s.add(600, 601, history.FindLastAdminWrite, tokenRequest).Result.CommitTime = convertMilliseconds(450)
+		}
+	}
+	violated := []string{AdminRevocation}
+	runScripts(t, map[string]scriptCase{
+		"refused after a lost write":        {build: buildScript(150, 151, 500, 400, history.Rejected)},
+		"refused after a surviving write":   {buildScript(150, 210, 500, 400, history.Rejected), violated},
+		"accepted after a lost revocation":  {build: buildScript(150, 151, 160, 400, history.OK)},
+		"accepted during the quarantine":    {buildScript(150, 151, 160, 240, history.OK), violated},
+		"accepted after a later revocation": {buildScript(150, 151, 350, 400, history.OK), violated},
+		"commits after a lost revocation":   {build: commitLate(160)},
+		"commits after a later revocation":  {commitLate(350), violated},
+	})
+}

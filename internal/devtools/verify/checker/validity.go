@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,33 +96,54 @@ func findIssues(account *partition) map[string]*history.Event {
 }
 
 // checkAdminRevocation requires that an admin token authenticates requests until its revocation is sent. Once that is
-// acknowledged, it authenticates none, and none of its writes commits.
+// acknowledged, it authenticates none, and none of its writes commits. A loss excuses only the writes that it may have included.
 func checkAdminRevocation(x *index, result *Result) {
 	for _, use := range filterEvents(x.byKind[history.UseAdminToken], isDecided) {
 		switch revocation := x.findAdminRevocation(use); {
-		case x.hasLostWrites(use) && (revocation == nil || revocation.End >= use.Start || !x.mustSurvive(revocation, use.Start)):
 		case revocation == nil || use.End < revocation.Start:
-			result.expect(use.Outcome == history.OK, "an admin token was refused before its revocation", use)
-		case revocation.Outcome == history.OK && revocation.End < use.Start:
+			if !x.mayHaveLostGrant(use) {
+				result.expect(use.Outcome == history.OK, "an admin token was refused before its revocation", use)
+			}
+		case revocation.Outcome == history.OK && revocation.End < use.Start && x.holdsDuring(revocation, use.Start, use):
 			result.expect(use.Outcome != history.OK, "an admin token was accepted after its revocation", revocation, use)
 		}
 	}
 	for _, last := range x.selectEvents(history.FindLastAdminWrite, history.OK) {
-		if revocation := x.findAdminRevocation(last); revocation != nil && revocation.Outcome == history.OK && !x.hasLostWrites(last) {
+		if revocation := x.findAdminRevocation(last); revocation != nil && revocation.Outcome == history.OK && x.holdsDuring(revocation, revocation.End, last) {
 			result.expect(last.Result.CommitTime <= revocation.End.Add(x.sumClockErrors(revocation)),
 				"a write of an admin token committed after its revocation", revocation, last)
 		}
 	}
 }
 
+// holdsDuring reports whether a revocation must be in effect from start to the end of event.
+func (x *index) holdsDuring(revocation *history.Event, start history.Time, event *history.Event) bool {
+	isQuarantined := func(account *partition) bool { return event.End <= account.quarantineEnd }
+	return !x.hasLostWrites(event) || slices.ContainsFunc(x.selectPartitions(event.Request), isQuarantined) || x.mustSurvive(revocation, start)
+}
+
+// mayHaveLostGrant reports whether a command may have lost a write that the event's admin token needs.
+func (x *index) mayHaveLostGrant(use *history.Event) bool {
+	return slices.ContainsFunc(x.listAdminWrites(use), func(write *history.Event) bool {
+		return !write.Kind.IsRevocation() && x.isLostBetween(write, use)
+	})
+}
+
 // findAdminRevocation returns nil if no revocation of the event's admin token was sent.
 func (x *index) findAdminRevocation(event *history.Event) *history.Event {
-	for _, account := range x.selectPartitions(event.Request) {
-		if position := slices.IndexFunc(account.writes, func(write *history.Event) bool { return write.Kind.IsRevocation() }); position >= 0 {
-			return account.writes[position]
-		}
+	writes := x.listAdminWrites(event)
+	if position := slices.IndexFunc(writes, func(write *history.Event) bool { return write.Kind.IsRevocation() }); position >= 0 {
+		return writes[position]
 	}
 	return nil
+}
+
+// listAdminWrites returns the writes to the account of the event's admin token, also those that follow a loss.
+func (x *index) listAdminWrites(event *history.Event) (writes []*history.Event) {
+	for _, account := range x.selectPartitions(event.Request) {
+		writes = append(writes, cmp.Or(account.afterLoss, account).writes...)
+	}
+	return writes
 }
 
 // checkFalseInvalid requires that an issued token is valid until a request that could invalidate it is sent.
