@@ -66,6 +66,13 @@ One exit is new. Two copies of a sealed disk boot in turn. The first reaches onl
 duplicate had started. Its supervisor restarts it, and nothing is lost; without a seal it would not have served at all. The store could take a much higher incarnation once B has confirmed the seal, but its other replicas may already run in the first. That was not built.
 `TestResumedSealedDiskOutlastsAnIncarnationThatWasNeverVerified` marks it, and the simulation's seal faults allow one such restart.
 
+A second look found no safe fix either. When the store hears of the higher incarnation, it cannot know that this was never verified: that copy may have reached both peers since, and committed. So its replicas must stop and be verified again, which is what the restart does.
+
+| Way to avoid the lower incarnation | Why not |
+|---|---|
+| Jump to a much higher one once the witness has confirmed the seal | Another copy can be verified between the confirmation and the jump, and the jump would hide it. Only the witness's first reply to the new incarnation reveals that copy, so a lost reply would lose the seal, in the common case of one disk. |
+| Order the incarnations of a sealed disk by their boot times | The copy that boots first can be the one that resumes, as in the test. It also takes random bits from two copies with equal clocks. |
+
 ## Tests
 
 On processes: `TestOrderlyRebootWhileAZoneIsDownNeedsNoOperator`, `TestVoterThatMissedTheBootstrapServesWithOnePeer`, `TestTwoStoresServeAfterAllHaveStoppedInTurn` and the two of `--witness-stopped`.
