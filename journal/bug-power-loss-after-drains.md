@@ -14,7 +14,7 @@
 
 **Cost.** A deletion waits for one more fsync and probe.
 
-**The simulation has lost this mutant.** After the fixes of format level 6, about 190 seeds of `drain-power-loss` all passed without the first part of the fix, where 3 of at most 12 had
+**The simulation lost this mutant for a time.** After the fixes of format level 6, about 190 seeds of `drain-power-loss` all passed without the first part of the fix, where 3 of at most 12 had
 failed before. In one replayed seed, the old voters deleted their replicas 1.6 to 1.9 s after the change began, so a later entry has probably stored the commit index by then. The new
-comparison before a deletion was suspected, but about 25 seeds without it passed too. The cause is unknown. `TestUnitTestsDetectRemovedVoterRules` now requires the
-unit test to detect the mutant, which is weaker: it no longer shows that the simulation could find such a bug.
+comparison before a deletion was suspected, but about 25 seeds without it passed too. The fault `drained-machines` does not wait for the deletion, and
+[detects the mutant again](bug-loosened-simulation.md) in 19 of 20 seeds.

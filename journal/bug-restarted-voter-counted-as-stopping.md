@@ -32,7 +32,7 @@ health report at 10.48 s, because B's dial had begun during the cut. C failed at
 
 That shortens the window and cannot close it, so the checker demanded more than any safe store can do, and each change had a chance of 1 in 18 to fail a seed of the 40.
 It now keeps the outage's timing, and excuses only a store that logs this very reason, once. It then requires a recovery, and that the same fault passes 3 s later.
-It therefore catches a limit that is never withdrawn or is given to a failed voter, but no longer a withdrawal that is only late by under 3 s.
+It therefore catches a limit that is never withdrawn or is given to a failed voter, but no longer a withdrawal that is only late by under 3 s. A [later change](bug-loosened-simulation.md) reduced that to 100 ms.
 
 **Tests.** `TestReplyOfALostVoterWithdrawsTheLimit`, `TestVoterThatHasRestartedCountsAsFailed`, `TestVerificationEndsTheStopOfAnEarlierRelease`, and the simulation without the wait.
 

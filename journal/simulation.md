@@ -155,9 +155,11 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | `sealed-disk`, `sealed-first-host`, `sealed-backup` | A store returns to its sealed disk after it has run from that disk, on another host or from a backup |
 | `six-voters`, `nine-voters`, `set-voters` | The first two select the layout for the other faults. The third changes the setting during them. |
 | `two-machines`, `zone-and-machine`, `alternating-zones`, `dead-machine`, `zone-and-disk` | The [compound failures](../docs/replication.md#voters) through which six or nine voters must serve |
+| `five-voters` | One of six voters is demoted. Twice, two of the others, a zone or all then lose power and boot. |
 | `stalled-voters`, `slow-zone` | The disks of a zone or a machine stall, or a zone's links slow down. Ten seconds later, a further machine or zone is killed. |
 | `restored-zone`, `two-older-disks` | A zone's disks, or any two of six, are rolled back while the rest of their majority is away |
 | `forgotten-vote`, `forgotten-acknowledgement`, `duplicate-process` | Two majorities of five or nine voters share only one store, in two incarnations |
 | `divergence` | After the last request, two disks are rolled back with their marks. A replica must report that. |
+| `drained-machines` | Every machine loses power as soon as the new voters of a drain have applied the change, and the drained ones stay off |
 | `trust-during-move` | The stores stop or reboot while replicas move, and the operator trusts those that return. Nothing may be lost. |
 | `older-disk`, `older-majority`, `trust-disk` | A disk is rolled back; also while the only other copy of its writes is away; and the operator trusts it |

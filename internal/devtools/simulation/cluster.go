@@ -62,9 +62,10 @@ func (r *run) createServers() error {
 		added.Listen = buildAddresses(added.Machine)
 		r.servers = append(r.servers, added)
 	}
+	drainsTwoZones := slices.Contains(r.options.Faults, drainPowerLossFault) || slices.Contains(r.options.Faults, drainedMachinesFault)
 	for _, zone := range zones {
 		// Only a gateway without a store outlives the history that an older disk replaces.
-		if hasChance(60) && !slices.Contains(r.options.Faults, trustDiskFault) && !slices.Contains(r.options.Faults, drainPowerLossFault) {
+		if hasChance(60) && !slices.Contains(r.options.Faults, trustDiskFault) && !drainsTwoZones {
 			addServer(zone, both)
 		} else {
 			addServer(zone, store)
@@ -77,7 +78,7 @@ func (r *run) createServers() error {
 	if hasChance(30) || slices.ContainsFunc(r.options.Faults, func(name string) bool { return slices.Contains(spareStoreFaults, name) }) {
 		spareZones := shuffle(zones)
 		addServer(spareZones[0], store)
-		if slices.Contains(r.options.Faults, drainPowerLossFault) || len(r.options.Faults) == 0 && hasChance(30) {
+		if drainsTwoZones || len(r.options.Faults) == 0 && hasChance(30) {
 			addServer(spareZones[1], store)
 		}
 	}

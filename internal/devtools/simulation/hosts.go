@@ -27,7 +27,7 @@ const (
 )
 
 // spareStoreFaults need a zone with two stores.
-var spareStoreFaults = []string{"drain", "rejoin", trustDuringMoveFault, firstHostFault, drainPowerLossFault}
+var spareStoreFaults = []string{"drain", "rejoin", trustDuringMoveFault, firstHostFault, drainPowerLossFault, drainedMachinesFault}
 
 // writeLargeDocuments makes a snapshot last seconds at the rate of slowSnapshotFault.
 func writeLargeDocuments(ctx context.Context, profile client.Options) error {
@@ -202,4 +202,41 @@ func (r *run) cutPowerAfterDrains(*server) func() {
 	defer addLatency(links, 60*time.Millisecond)()
 	r.drainVoters(zones)
 	return r.reboot(r.servers)
+}
+
+// loseDrainedMachines reboots every machine as soon as the new voters of a drain have applied the change, and so before an idle
+// entry stores its commit index. It reports whether they serve without the drained machines.
+func (r *run) loseDrainedMachines() bool {
+	if !r.restoreAllVoters() {
+		return false
+	}
+	drained := filter(r.listVoters(), func(voter *server) bool { return len(r.selectStores(voter.Zone)) > 1 })
+	r.takeDown(filter(r.servers, func(candidate *server) bool { return !candidate.isStore() }), (*server).Kill)
+	// Slow copies let one change replace several voters.
+	removeLatency := addLatency(listLinksBetween(r.selectReplaceableStores(), r.servers), 60*time.Millisecond)
+	for _, store := range drained {
+		r.startCommand("cluster", "drain-node", store.Name, "--detach", "--endpoint", store.Listen.GRPCAddress)
+	}
+	// The status does not show a joint configuration, but a leader that has applied one has logged its end.
+	hasMoved := r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error {
+		return errors.Join(pollUntilSuccess(ctx, func() error { return r.requireVotersWithout(drained) }), r.waitUntilReplicated(ctx))
+	})
+	time.Sleep(pollInterval) // Each voter syncs its record of the change.
+	r.reboot(r.servers)
+	removeLatency()
+	defer r.startServers(drained...)
+	r.startServers(r.selectOthers(drained)...)
+	return hasMoved && r.requireService()
+}
+
+// requireVotersWithout fails unless each group has a leader whose voters include no drained store.
+func (r *run) requireVotersWithout(drained []*server) error {
+	for group, replicas := range r.listReplicas() {
+		if !slices.ContainsFunc(replicas, func(replica replicaStatus) bool {
+			return replica.Leading && !slices.ContainsFunc(drained, func(store *server) bool { return slices.Contains(replica.Voters, store.Name) })
+		}) {
+			return fmt.Errorf("group=%d has replicas=%v, expected voters without %v", group, replicas, drained)
+		}
+	}
+	return nil
 }

@@ -114,6 +114,15 @@ var mutants = []mutant{
 		replace("raft/multiraft/disk_evidence.go", "(q.seal == nil ||", "(true ||"),
 	},
 	{
+		"a sealed disk continues another copy's incarnation", "sealed-backup", checker.Linearizability,
+		replace("raft/multiraft/mark.go", "advanceUnusedIncarnation(stored)", "stored"),
+	},
+	{
+		"a witness limit is withdrawn late", "reboots-in-outage", checker.Availability,
+		replace("raft/multiraft/disk_witnesslimit.go", "			if err := h.sendWitnessLimit(ctx, storeID, limit); err != nil {",
+			"if !limit.Active && sent.GetActive() { time.Sleep(200 * time.Millisecond) }\nif err := h.sendWitnessLimit(ctx, storeID, limit); err != nil {"),
+	},
+	{
 		"any incarnation resumes a bootstrap", "missed-bootstrap", checker.Linearizability,
 		replace("raft/multiraft/disk_verification.go", "r.host.incarnations.first == incarnation", "r.record.VerifiedEpoch == 0"),
 	},
@@ -128,6 +137,10 @@ var mutants = []mutant{
 			replace("cluster/placement/formerstore.go", "report != nil &&", "false &&"),
 			replace("cluster/placement/changes.go", "append(next.FormerStoreIds, node.StoreId)", "nil"),
 		),
+	},
+	{
+		"a restart loses a committed configuration", "drained-machines", checker.Availability,
+		replace("raft/multiraft/committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,"),
 	},
 	{
 		"no log is pinned for a snapshot", "slow-snapshot", checker.Recovery,

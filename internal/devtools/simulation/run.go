@@ -36,10 +36,12 @@ const (
 	trustDiskFault = "trust-disk"
 	// trustDuringMoveFault ends a run too, because it leaves a store drained.
 	trustDuringMoveFault = "trust-during-move"
+	// drainedMachinesFault ends a run for the same reason.
+	drainedMachinesFault = "drained-machines"
 )
 
 // exclusiveFaults are injected at most once, and without other faults.
-var exclusiveFaults = []string{trustDiskFault, trustDuringMoveFault, rebootsInOutageFault, missedBootstrapFault, divergenceFault}
+var exclusiveFaults = []string{trustDiskFault, trustDuringMoveFault, drainedMachinesFault, rebootsInOutageFault, missedBootstrapFault, divergenceFault}
 
 // Options configures a run.
 type Options struct {
@@ -196,7 +198,7 @@ func (r *run) runRounds() bool {
 	if r.lateStore != nil && !r.returnAfterBootstrap(r.lateStore) {
 		return false
 	}
-	if r.hasSlowElections || len(r.sequences) > 0 && len(r.options.Faults) == 0 {
+	if r.hasSlowElections {
 		return r.runSequences()
 	}
 	for range roundCount {
@@ -218,6 +220,9 @@ func (r *run) runRounds() bool {
 	}
 	if len(r.selectReplaceableStores()) > 0 && r.choosesFault(trustDuringMoveFault, 25) {
 		return r.trustDuringMove()
+	}
+	if r.maxVotersPerZone == 1 && len(r.selectReplaceableStores()) > 0 && r.choosesFault(drainedMachinesFault, 25) {
+		return r.loseDrainedMachines()
 	}
 	return true
 }

@@ -17,8 +17,10 @@ const (
 	// rebootsInOutageFault and missedBootstrapFault require service, so each runs without other faults.
 	rebootsInOutageFault = "reboots-in-outage"
 	missedBootstrapFault = "missed-bootstrap"
-	// withdrawalBound is the time after a recovery in which every witness limit must be withdrawn. It exceeds the longest stall.
-	withdrawalBound = 3 * time.Second
+	// reconnectionBound is the time after a recovery in which every store must reach the others again. It exceeds the longest stall.
+	reconnectionBound = 3 * time.Second
+	// withdrawalBound is the time after a voter's verification in which every witness limit must be withdrawn, on links without a fault.
+	withdrawalBound = 100 * time.Millisecond
 )
 
 // shutDown stops the process in order, and then turns the machine off.
@@ -64,16 +66,25 @@ func (r *run) rebootDuringOutage() bool {
 	if !r.waitForRecovery() || hasChance(30) && (!r.restartTwoZones() || !r.waitForRecovery()) {
 		return false
 	}
-	hasServed, isUnsealed := r.rebootWithoutZone(pick(zones), true)
-	if !isUnsealed {
-		return hasServed
+	// If the zone fails before a withdrawal can reach it, no seal is safe.
+	if hasServed, isUnsealed := r.rebootWithoutZone(pick(zones), true); !hasServed && !isUnsealed {
+		return false
 	}
-	// The zone has failed before a withdrawal could reach it, and then no seal is safe. The same must not happen later.
-	if !r.waitForRecovery() {
+	return r.waitForRecovery() && r.rebootAfterVoterReturns()
+}
+
+// rebootAfterVoterReturns is rebootDuringOutage with an outage that begins withdrawalBound after a lost voter has returned. It
+// allows no missing seal.
+func (r *run) rebootAfterVoterReturns() bool {
+	time.Sleep(reconnectionBound)
+	restart := r.takeDown(r.selectStores(pick(zones)), pick([]func(*server){(*server).Kill, (*server).stop, (*server).CutPower}))
+	time.Sleep(outageTime)
+	restart()
+	if !r.recordWait(history.AwaitRecovery, recoveryBound, func(ctx context.Context) error { return r.waitUntilVoting(ctx, zones, nil) }) {
 		return false
 	}
 	time.Sleep(withdrawalBound)
-	hasServed, _ = r.rebootWithoutZone(pick(zones), false)
+	hasServed, _ := r.rebootWithoutZone(pick(zones), false)
 	return hasServed
 }
 

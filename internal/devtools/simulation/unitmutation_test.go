@@ -15,10 +15,6 @@ import (
 // unitMutants remove the voter rules that the simulation exposes rarely or never. Each names the test of multiraft that must fail.
 var unitMutants = []struct{ name, test, file, original, replacement string }{
 	{
-		"a sealed disk continues another copy's incarnation", "TestSealedDiskDoesNotContinueTheIncarnationOfAnotherCopy",
-		"mark.go", "advanceUnusedIncarnation(stored)", "stored",
-	},
-	{
 		"a process resumes on one reply", "TestResumptionHearsFromEveryMajorityOfTheOtherVoters",
 		"disk_quorum.go", "< (len(voters)-1)/2", "< 1",
 	},
@@ -42,10 +38,6 @@ var unitMutants = []struct{ name, test, file, original, replacement string }{
 		"a gateway store is part of a larger quorum", "TestGatewayStoreIsNoPartOfALargerQuorum",
 		"confirmation.go", "; pending.HasQuorum(withGatewayStore) &&", ";",
 	},
-	{
-		"a restart loses a committed configuration", "TestNewVotersElectALeaderAfterARestartWithoutTheOldOnes",
-		"committedvoters.go", "min(r.record.AppliedVoters.GetIndex(),", "min(0,",
-	},
 }
 
 func TestUnitTestsDetectRemovedVoterRules(t *testing.T) {
@@ -59,8 +51,7 @@ func TestUnitTestsDetectRemovedVoterRules(t *testing.T) {
 			t.Parallel()
 			overlay, err := sandbox.WritePlainOverlay(t.TempDir(), packageDirectory, replace(removed.file, removed.original, removed.replacement))
 			require.NoError(t, err)
-			// One run in about 24 misses the lost configuration.
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=8", "-failfast", "-run", "^"+removed.test+"$", packageDirectory)
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+removed.test+"$", packageDirectory)
 			output, _ := command.CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: "+removed.test)
 		})

@@ -34,6 +34,7 @@ var compoundSequences = []voterSequence{
 	{"stalled-voters", (*run).stallVoters},
 	{"slow-zone", (*run).delayZone},
 	{"alternating-zones", (*run).failZonesInTurn},
+	{"five-voters", (*run).failFiveVoters},
 	{"dead-machine", (*run).cutPowerWithDeadMachine},
 	{"zone-and-disk", (*run).cutZonePowerBesideLostDisk},
 	{"restored-zone", (*run).restoreZone},
@@ -46,8 +47,7 @@ func isVoterFault(name string) bool {
 		slices.ContainsFunc(slices.Concat(compoundSequences, splitSequences), func(sequence voterSequence) bool { return sequence.name == name })
 }
 
-// chooseVoters sets maxVotersPerZone and the sequences. A run's memory grows with its replicas and its duration, so more voters
-// get fewer shards, and the sequences replace the rounds unless other faults are named.
+// chooseVoters sets maxVotersPerZone and the sequences.
 func (r *run) chooseVoters() {
 	isNamed := func(sequence voterSequence) bool { return slices.Contains(r.options.Faults, sequence.name) }
 	switch {
@@ -61,14 +61,13 @@ func (r *run) chooseVoters() {
 		r.maxVotersPerZone = 1
 		return
 	}
-	r.shardCount = min(r.shardCount, uint32(4-r.maxVotersPerZone))
 	r.options.Faults = filter(r.options.Faults, func(name string) bool { return name != sixVotersLayout && name != nineVotersLayout })
 	if len(r.options.Faults) > 0 {
 		r.sequences, r.hasSlowElections = filter(slices.Concat(compoundSequences, splitSequences), isNamed), slices.ContainsFunc(splitSequences, isNamed)
 	} else if r.hasSlowElections = hasChance(25); r.hasSlowElections {
 		r.sequences = shuffle(splitSequences)[:1]
 	} else {
-		r.sequences = shuffle(compoundSequences)[:pick([]int{0, 0, 2})]
+		r.sequences = shuffle(compoundSequences)[:rand.IntN(3)]
 	}
 }
 
@@ -159,6 +158,27 @@ func (r *run) requireService() bool {
 func (r *run) failTwoMachines() bool {
 	r.reboot(r.listVoters()[:2])
 	return r.requireService()
+}
+
+// failFiveVoters leaves time to demote one of six voters. The others then lose two machines, a zone, or the power of every machine, and these boot again.
+func (r *run) failFiveVoters() bool {
+	if r.maxVotersPerZone == 2 {
+		r.takeDown(r.listVoters()[:1], (*server).Kill)
+		time.Sleep(demotionBound)
+	}
+	for range 2 {
+		running := filter(r.servers, (*server).IsRunning)
+		zone := filter(r.selectZone(pick(zones)), (*server).IsRunning)
+		failed := pick([][]*server{r.listVoters()[:2], zone, running})
+		restart := r.reboot(failed)
+		if len(failed) < len(running) && !r.requireService() {
+			return false
+		}
+		if restart(); !r.requireService() {
+			return false
+		}
+	}
+	return true
 }
 
 // failZoneAndMachines crashes and boots two further machines in turn. Only nine voters may lose the first with the zone.

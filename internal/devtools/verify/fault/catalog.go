@@ -79,6 +79,7 @@ var definitions = []definition{
 	{name: "set-voters", class: classStateful, needsMoreVoters: true, inject: (*Injector).changeVotersPerZone},
 	{name: "two-machines", class: classExclusive, needsMoreVoters: true, inject: (*Injector).killTwoStores},
 	{name: "zone-and-machine", class: classExclusive, needsMoreVoters: true, inject: (*Injector).killZoneAndStores},
+	{name: "five-voters", class: classExclusive, needsMoreVoters: true, inject: (*Injector).rebootAfterDemotion},
 	{name: "dead-machine", class: classExclusive, needsMoreVoters: true, inject: (*Injector).rebootAllButOneStore},
 	{name: "zone-and-disk", class: classExclusive, needsMoreVoters: true, inject: (*Injector).rebootZoneBesideLostDisk},
 	{name: olderMajority, class: classExclusive, inject: (*Injector).rollBackMajority},

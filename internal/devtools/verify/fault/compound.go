@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessaly/registry/internal/base/wakeup"
@@ -64,6 +65,30 @@ func (i *Injector) killZoneAndStores(ctx context.Context, zone string, injected 
 		}
 	}
 	return nil
+}
+
+// rebootAfterDemotion kills a store, which leaves five of six voters. Two other stores, a zone or all stores then lose power and boot.
+func (i *Injector) rebootAfterDemotion(ctx context.Context, zone string, injected *injection) error {
+	dead := i.pickStore(zone, injected)
+	listOthers := func(zone string) []string {
+		return slices.DeleteFunc(i.listNodes(devcluster.RoleStore, zone), func(name string) bool { return name == dead })
+	}
+	others := listOthers("")
+	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	failed := pick(i, [][]string{others[:2], listOthers(pick(i, devcluster.Zones)), others})
+	injected.Target, injected.zones = dead+" and then "+strings.Join(failed, ","), devcluster.Zones
+	if err := i.killNodes(dead); err != nil {
+		return err
+	}
+	wakeup.Sleep(ctx, demotionTime)
+	err := i.killNodes(failed...)
+	if len(failed) < len(others) {
+		err = errors.Join(err, i.awaitRunningGateways(ctx))
+	}
+	if err = errors.Join(err, i.bootNodes(failed...)); err != nil {
+		return err
+	}
+	return errors.Join(i.awaitRunningGateways(ctx), i.requireStep(ctx, history.AwaitAvailability, i.waitUntilStoreMayFail))
 }
 
 func (i *Injector) waitUntilStoreMayFail(ctx context.Context) error {
