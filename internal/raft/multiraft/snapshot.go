@@ -17,8 +17,8 @@ type snapshotSender struct {
 	timeout progressTimeout
 
 	reservationMutex sync.Mutex
-	// reservedIDs holds the follower of each transfer that holds or awaits an urgent slot.
-	reservedIDs []uint64
+	// reserved holds the transfers on which the group counts for a quorum.
+	reserved []*snapshotTransfer
 }
 
 // startSnapshotTransfer requires the replica's mutex. Raft pauses replication to the follower until the report.

@@ -26,7 +26,7 @@ type snapshotLimits struct {
 	// The capacities of these channels bound the concurrent transfers.
 	slots, urgentSlots chan struct{}
 	bytes              *rate.Limiter
-	// urgentCount counts the outgoing transfers that hold or await one of urgentSlots.
+	// urgentCount counts the outgoing transfers that are reserved for a quorum.
 	urgentCount atomic.Int32
 }
 
@@ -57,7 +57,7 @@ func (t *snapshotTransfer) acquireSlot() (chan struct{}, error) {
 	h := t.sender.replica.host
 	limits := h.outgoingSnapshots
 	// The followers of a new leader have not all answered yet, so its quorum only seems to be missing.
-	if t.isQuorumMissing(nil) {
+	if t.isQuorumMissing() {
 		wakeup.Sleep(t.ctx, h.options.ElectionTimeout)
 	}
 	for t.ctx.Err() == nil {
@@ -80,35 +80,50 @@ func (t *snapshotTransfer) acquireSlot() (chan struct{}, error) {
 }
 
 // tryReserveForQuorum reports whether the group needs this transfer for a quorum, beside those that are reserved already.
-// The reservation ends with the transfer.
+// The reservation ends with the transfer, or with that need.
 func (t *snapshotTransfer) tryReserveForQuorum() bool {
-	s, limits := t.sender, t.sender.replica.host.outgoingSnapshots
+	s := t.sender
 	s.reservationMutex.Lock()
 	defer s.reservationMutex.Unlock()
-	if !t.isQuorumMissing(s.reservedIDs) {
+	// A follower that is slow, or cannot apply its log, may never install a snapshot. No other waits for it, and it waits for the others.
+	isPrompt := func(follower FollowerStatus) bool { return !follower.IsLagging && !follower.IsSlow() }
+	yields := !isPrompt(t.getFollower())
+	if !t.isQuorumMissingWith(func(follower FollowerStatus) bool {
+		isReserved := slices.ContainsFunc(s.reserved, func(other *snapshotTransfer) bool { return other.followerID == follower.StoreID })
+		return isPrompt(follower) && (isReserved || yields && follower.ReceivingSnapshot)
+	}) {
 		return false
 	}
-	s.reservedIDs = append(s.reservedIDs, t.followerID)
-	limits.urgentCount.Add(1)
+	s.reserved = append(s.reserved, t)
+	s.replica.host.outgoingSnapshots.urgentCount.Add(1)
 	t.isUrgent.Store(true)
-	context.AfterFunc(t.ctx, func() {
-		s.reservationMutex.Lock()
-		defer s.reservationMutex.Unlock()
-		index := slices.Index(s.reservedIDs, t.followerID)
-		s.reservedIDs = slices.Delete(s.reservedIDs, index, index+1)
-		limits.urgentCount.Add(-1)
-	})
+	context.AfterFunc(t.ctx, t.endReservation)
 	return true
 }
 
-// isQuorumMissing reports whether the follower is an active voter, and the active voters that have the state or are among
-// reservedIDs are no quorum without it.
-func (t *snapshotTransfer) isQuorumMissing(reservedIDs []uint64) bool {
+// endReservation does nothing without one.
+func (t *snapshotTransfer) endReservation() {
+	s := t.sender
+	s.reservationMutex.Lock()
+	defer s.reservationMutex.Unlock()
+	if index := slices.Index(s.reserved, t); index >= 0 {
+		s.reserved = slices.Delete(s.reserved, index, index+1)
+		s.replica.host.outgoingSnapshots.urgentCount.Add(-1)
+	}
+}
+
+// isQuorumMissing reports whether the follower is an active voter, and the active voters that have the state are no quorum without it.
+func (t *snapshotTransfer) isQuorumMissing() bool {
+	return t.isQuorumMissingWith(func(FollowerStatus) bool { return false })
+}
+
+// isQuorumMissingWith is isQuorumMissing that also counts the active voters which isExpected selects.
+func (t *snapshotTransfer) isQuorumMissingWith(isExpected func(FollowerStatus) bool) bool {
 	status := t.sender.replica.Status()
 	return status.Configuration.HasVoter(t.followerID) && findFollower(status.Followers, t.followerID).Active &&
 		!status.Configuration.HasQuorum(func(storeID uint64) bool {
 			follower := findFollower(status.Followers, storeID)
 			hasState := follower.MatchIndex > 0 && !follower.ReceivingSnapshot
-			return storeID == status.LeaderID || storeID != t.followerID && follower.Active && (hasState || slices.Contains(reservedIDs, storeID))
+			return storeID == status.LeaderID || storeID != t.followerID && follower.Active && (hasState || isExpected(follower))
 		})
 }

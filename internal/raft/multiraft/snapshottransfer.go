@@ -47,7 +47,10 @@ func (t *snapshotTransfer) watchGroup() {
 		if follower := t.getFollower(); follower.StoreID == 0 || !follower.ReceivingSnapshot && !t.hasSentAll.Load() {
 			t.cancel(errSnapshotObsolete)
 		}
-		t.isUrgent.Store(t.isQuorumMissing(nil))
+		isUrgent := t.isQuorumMissing()
+		if t.isUrgent.Store(isUrgent); !isUrgent {
+			t.endReservation()
+		}
 	}
 }
 
