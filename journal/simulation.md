@@ -151,7 +151,7 @@ A seed has six or nine voters in 30% of the runs, and leases in 60%. It takes ab
 | `drain`, `rejoin`, `empty-disk` | Replicas move; a store is also removed and added again; a disk is replaced |
 | `drain-power-loss`, `slow-snapshot` | Every machine loses power as drains finish; a disk is replaced, with snapshots that outlast the retained log if the fault is named |
 | `second-host`, `first-host`, `replaced-machine` | A store starts elsewhere while its first process runs; returns to an earlier host and disk after a voter has joined; boots again after its replacement |
-| `orderly-reboot`, `reboots-in-outage`, `missed-bootstrap` | A machine shuts down and boots; several do so while a zone is down; a store is killed during the bootstrap, and returns while another is down |
+| `orderly-reboot`, `reboots-in-outage`, `missed-bootstrap` | A machine shuts down and boots; several do so while a zone is down, stalled or slow; a store is killed during the bootstrap, and returns while another is down |
 | `sealed-disk`, `sealed-first-host`, `sealed-backup` | A store returns to its sealed disk after it has run from that disk, on another host or from a backup |
 | `six-voters`, `nine-voters`, `set-voters` | The first two select the layout for the other faults. The third changes the setting during them. |
 | `two-machines`, `zone-and-machine`, `alternating-zones`, `dead-machine`, `zone-and-disk` | The [compound failures](../docs/replication.md#voters) through which six or nine voters must serve |

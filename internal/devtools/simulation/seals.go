@@ -94,6 +94,9 @@ func (r *run) rebootWithoutZone(absent string, mayHoldLimit bool) (hasServed, is
 		defer r.startServers(stores...)
 		defer r.stallDisks(stores)()
 		time.Sleep(outageTime)
+	} else if hasChance(25) {
+		defer addLatency(listLinksBetween(stores, r.selectOthers(stores)), drawDuration(150*time.Millisecond, time.Second))()
+		time.Sleep(2 * outageTime)
 	} else {
 		defer r.startOutage(stores)()
 	}

@@ -65,6 +65,8 @@ type testStore struct {
 	cannotLead      atomic.Bool
 	isLagging       atomic.Bool
 	hasApplyBacklog atomic.Bool
+	// hasSlowLinks adds a minute to each round trip that the store or its peers measure between them.
+	hasSlowLinks atomic.Bool
 	// isStarved stops the store's election timeouts. tickCount counts all ticks.
 	isStarved atomic.Bool
 	tickCount atomic.Int64
@@ -300,6 +302,9 @@ func (s testStream) SendMsg(message any) error {
 	batch, _ := message.(*nodepb.RaftBatch)
 	for _, sent := range batch.GetMessages() {
 		s.connection.to.receivedEntryCount.Add(int64(len(sent.Entries)))
+	}
+	if health := batch.GetHealth(); health.GetEchoTime() != 0 && (s.connection.from.hasSlowLinks.Load() || s.connection.to.hasSlowLinks.Load()) {
+		health.EchoTime -= int64(time.Minute)
 	}
 	if batch.GetPrecedesOffer() {
 		s.connection.to.hasOfferNotice.Store(true)

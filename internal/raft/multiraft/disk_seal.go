@@ -96,9 +96,10 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 	}
 	responses := h.depositSeals(groupsByPeer, nonce, h.options.PeerTimeout)
 	hasFailed := func(storeID uint64) bool {
-		stopTime := h.getPeer(storeID).stopTime.Load()
-		// A stalled disk takes a seal, but would delay the report that a reboot needs.
-		return (responses[storeID] == nil || responses[storeID].DiskStalled) && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
+		p := h.getPeer(storeID)
+		// A store with a stalled disk or slow links takes a seal, but would delay the report that a reboot needs.
+		isImpaired, stopTime := responses[storeID] == nil || responses[storeID].DiskStalled || p.hasSlowLink.Load(), p.stopTime.Load()
+		return isImpaired && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
 	}
 	witnessIDs := map[*Replica]uint64{}
 	for _, r := range replicas {

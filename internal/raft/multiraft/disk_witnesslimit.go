@@ -111,7 +111,8 @@ func (h *Host) updateWitnessLimits() {
 		p, sent, incarnation := h.getPeer(storeID), h.incarnations.getSentLimit(storeID), h.incarnations.getHighest(storeID)
 		limit := &nodepb.WitnessLimit{Active: hasLostVoter || hasUnseenVoter && sent.GetActive()}
 		if limit.Active {
-			if !h.hasVerifiedAllReplicas() {
+			// A voter with a slow link has failed, and a limit at it would prevent the seals that this needs.
+			if !h.hasVerifiedAllReplicas() || p.hasSlowLink.Load() {
 				continue
 			}
 			limit.StoreIds = runningIDs

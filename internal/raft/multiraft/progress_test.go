@@ -156,3 +156,26 @@ func TestOrderlyRebootsBesideAStalledDiskNeedOnlyTheWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderlyRebootsBesideSlowLinksNeedOnlyTheWitness(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, nil)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	c.waitUntilAbleToSeal()
+	c.stores[3].hasSlowLinks.Store(true)
+	for _, storeID := range []uint64{1, 2, 1} {
+		rebooted, witness := c.stores[storeID], c.stores[3-storeID]
+		for _, s := range []*testStore{rebooted, witness} {
+			waitUntil(t, "store 3 counts as slow", s.host.getPeer(3).hasSlowLink.Load)
+			s.waitForUnlimitedWitnesses()
+		}
+		sealed := rebooted.getReplica()
+		rebooted.shutDownInOrder()
+		require.Equal(t, witness.id, sealed.record.Seal.GetWitnessStoreId())
+		waitUntil(t, "the slow time has decayed", func() bool { return witness.host.getPeer(3).getSlowTime() == 0 })
+		require.False(t, witness.host.incarnations.getSentLimit(3).GetActive())
+		rebooted.bootCount++
+		rebooted.start()
+		c.waitForConvergence(testGroup, 1, 2, 3)
+	}
+}
