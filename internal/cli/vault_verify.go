@@ -52,7 +52,7 @@ func newVaultVerifyCommand(app *application) *cobra.Command {
 		Short: "Check every stored byte against the signed manifests",
 		Long: `Check each manifest's signature and link, each segment's hash and encryption, and each entry's link. Exit with
 code 1 if anything is damaged, or was damaged earlier and is not refilled yet.
---timeout does not apply: the whole history is read.
+--timeout does not apply: the whole history is read. A copy whose storage stalls for 15 s is reported as not verified.
 
 A running node also compares its index, signs what it has lost, and refills that from the stores or another
 copy; 'tessaly vault status' shows the gap until then. It locks each object of a bucket whose lock is absent or

@@ -16,9 +16,9 @@ import (
 func (v *vaultService) Verify(ctx context.Context, request *vaultv1.VerifyRequest) (*vaultv1.VerifyResponse, error) {
 	total := new(vaultv1.VerifyResponse)
 	for _, result := range callCopy(ctx, v.server, func() (*vaultv1.VerifyResponse, error) {
-		verifications, err := v.server.archive.Verify(ctx)
+		verifications, err := runUnlessStalled(ctx, v.server.archive.Verify)
 		if err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
+			return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 		}
 		return describeVerifications(verifications), nil
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.VerifyResponse, error) {

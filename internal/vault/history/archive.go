@@ -100,6 +100,9 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 			return nil, fmt.Errorf("open archive: %w", err)
 		}
 	}
+	if err := options.adjustBallast(); err != nil {
+		options.Logger.Warn("the space for a start on a full disk is not reserved", "error", err)
+	}
 	options.reportProgress("opening the index")
 	index, err := openIndex(options)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -248,6 +249,7 @@ func (o *Options) scanFrames(ctx context.Context, header *vaultpb.SegmentHeader,
 	}
 	position := header.GetAfter()
 	for offset := uint32(0); offset < endOffset; {
+		watchdog.RecordProgress(ctx)
 		var frame decodedFrame
 		if frame.Frame, err = reader.ReadFrame(ctx, offset); err != nil {
 			return err

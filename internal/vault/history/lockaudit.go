@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/retention"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -42,6 +43,7 @@ func (a *lockAuditor) checkManifest(ctx context.Context, object objectstore.Obje
 }
 
 func (a *lockAuditor) checkObject(ctx context.Context, object objectstore.Object, createTime int64) error {
+	defer watchdog.RecordProgress(ctx)
 	created, duration := time.Unix(0, createTime), time.Duration(a.state.GetRetention())
 	err := a.store.CheckLock(ctx, object, time.Unix(0, max(created.Add(duration).UnixNano(), a.now.UnixNano())))
 	if errors.Is(err, objectstore.ErrUnlocked) {

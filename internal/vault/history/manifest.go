@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/vault/keyring"
 	"github.com/tessaly/registry/internal/vault/objectstore"
 	"github.com/tessaly/registry/internal/vault/segment"
@@ -158,6 +159,7 @@ func isDamage(err error) bool {
 }
 
 func readObject(ctx context.Context, store objectstore.Store, object objectstore.Object) ([]byte, error) {
+	defer watchdog.RecordProgress(ctx)
 	object, size, err := store.Stat(ctx, object)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/objectstore"
@@ -136,5 +137,18 @@ func TestRemoteSegmentsAreVerifiedAndReplayedInParallel(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, verifications[0].Damage, 1)
 		require.Equal(t, strings.TrimPrefix(damaged, "/objects/"), verifications[0].Damage[0].Object)
+	})
+}
+
+func TestLongVerificationRecordsItsProgress(t *testing.T) {
+	runWithRemoteStore(t, func(t *testing.T, f *fixture) {
+		for range 200 {
+			f.write(1)
+		}
+		// That is longer than the timeout.
+		require.Greater(t, countRoundTrips(func() {
+			_, err := watchdog.Run(t.Context(), 8*roundTripTime, f.archive.Verify)
+			require.NoError(t, err)
+		}), 10)
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
+	"github.com/tessaly/registry/internal/base/watchdog"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/segment"
 	"github.com/tessaly/registry/internal/vault/vaultpb"
@@ -21,6 +23,8 @@ import (
 
 // maxManifestsPerStep bounds one VerifyNext, during which the shard's backfills wait.
 const maxManifestsPerStep = 256
+
+const probeInterval = 3 * time.Second
 
 // Verification is the result of verifying one shard.
 type Verification struct {
@@ -44,10 +48,15 @@ type Verification struct {
 func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 	shards := a.ListShards()
 	return verifyShards(ctx, len(shards), func(ctx context.Context, index int) (Verification, error) {
-		if err := shards[index].RetryLostObjects(ctx); err != nil {
+		shard := shards[index]
+		stopProbes := shard.startProbes(ctx)
+		err := shard.RetryLostObjects(ctx)
+		shard.maintenanceMutex.Lock()
+		defer shard.maintenanceMutex.Unlock()
+		if stopProbes(); err != nil {
 			return Verification{}, err
 		}
-		return shards[index].verify(ctx)
+		return shard.verify(ctx)
 	})
 }
 
@@ -136,9 +145,20 @@ type verifier struct {
 	areFiledRecordsDeleted bool
 }
 
+// startProbes reads a manifest every probeInterval until stop is called. So a wait for other work, such as an image that is being
+// built, counts as progress for a watchdog unless the object store has stalled.
+func (v *verifier) startProbes(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for wakeup.Sleep(ctx, probeInterval) {
+			_ = v.chain.checkReadable(ctx) // The verification reports the error.
+		}
+	}()
+	return stop
+}
+
+// verify requires maintenanceMutex.
 func (v *verifier) verify(ctx context.Context) (Verification, error) {
-	v.maintenanceMutex.Lock()
-	defer v.maintenanceMutex.Unlock()
 	state, last := v.chain.getCommitted()
 	repairedCount, err := v.deleteForgedRecords(ctx)
 	if err != nil {
@@ -152,7 +172,9 @@ func (v *verifier) verify(ctx context.Context) (Verification, error) {
 		err = v.recordDamage(ctx, audit)
 	}
 	if err == nil {
+		stopProbes := v.startProbes(ctx)
 		repairedCount, err = v.verifyFiles(ctx, selectAll)
+		stopProbes()
 		result.RepairedIndexRecords += repairedCount
 	}
 	if err == nil {
@@ -240,6 +262,7 @@ func (v *verifier) deleteForgedRecords(ctx context.Context) (deletedCount int64,
 		if _, _, err = index.openValue(iterator); errors.Is(err, segment.ErrCorrupt) {
 			deletedCount, err = deletedCount+1, index.database.Delete(iterator.Key(), pebble.NoSync)
 		}
+		watchdog.RecordProgress(ctx)
 		err = cmp.Or(err, ctx.Err())
 	}
 	index.failIfUnreadable(iterator.Error())

@@ -8,10 +8,13 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/tessaly/registry/internal/base/watchdog"
 )
 
 const (
@@ -23,6 +26,7 @@ const (
 	codeNeverSet = "NoSuchObjectLockConfiguration"
 	// maxEmptyBodies consecutive responses without a byte end a read.
 	maxEmptyBodies = 3
+	progressBytes  = 64 << 10
 )
 
 var errShortBody = errors.New("the response ended before the requested range")
@@ -125,12 +129,24 @@ func (s *S3) readBody(ctx context.Context, object Object, buffer []byte, offset 
 		return 0, ErrTruncated
 	}
 	if _, err = io.CopyN(io.Discard, body, offset-start); err == nil {
-		count, err = io.ReadFull(body, buffer)
+		count, err = readParts(ctx, body, buffer)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		err = errShortBody
 	}
 	return count, err
+}
+
+// readParts is io.ReadFull that records progress, because a whole segment can take long on a slow link.
+func readParts(ctx context.Context, body io.Reader, buffer []byte) (count int, err error) {
+	for part := range slices.Chunk(buffer, progressBytes) {
+		partCount, err := io.ReadFull(body, part)
+		if count += partCount; err != nil {
+			return count, err
+		}
+		watchdog.RecordProgress(ctx)
+	}
+	return count, nil
 }
 
 // List implements Store.
