@@ -12,3 +12,6 @@ Refusing compactions instead, as a store does, would leave a replay at the start
 **Test.** `TestIngestLeavesTheMinimumAndTheSpaceForACompactionOfTheIndex`.
 
 **Cost.** Archiving stops earlier, by at most 256 MiB, level 0 and 2 GiB. Space that another program takes is not covered.
+
+**The same kind, found by a model-run review.** Each shard compared the free space with the minimum before its write, without the size of that write or of the others'. A hundred shards that catch up write
+400 MiB at once, and index files are larger still. Each write now reserves its size first (`TestShardsReserveTheSpaceOfTheirFrames`), which costs two atomic additions per frame.

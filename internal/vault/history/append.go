@@ -75,7 +75,9 @@ func ComputePositionBefore(encoded []byte) (*logentry.Position, error) {
 
 func (w *headWriter) appendAfter(head *logentry.Position, encodedEntries [][]byte, finalizeErr error) error {
 	entries, last, chainErr := decodeChain(head, encodedEntries)
-	if err := errors.Join(finalizeErr, w.archive.checkFreeSpace()); err != nil || len(entries) == 0 {
+	release, spaceErr := w.archive.reserveFrameSpace(encodedEntries[:len(entries)])
+	defer release()
+	if err := errors.Join(finalizeErr, spaceErr); err != nil || len(entries) == 0 {
 		return errors.Join(chainErr, err)
 	}
 	if w.head == nil {

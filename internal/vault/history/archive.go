@@ -77,6 +77,8 @@ type Archive struct {
 	storageBytes       atomic.Int64
 	maintenanceLimiter *rate.Limiter
 	growth             growthCounter
+	// writingBytes is the space that reserveSpace has handed out.
+	writingBytes atomic.Uint64
 	// remoteReads has a value for each read of documents that is in flight to a remote object store.
 	remoteReads chan struct{}
 	// getNeededTime is the argument of KeepHistoryFrom, or nil.

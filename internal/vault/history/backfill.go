@@ -137,12 +137,16 @@ func (f *gapFiller) append(batch [][]byte) error {
 	} else if err == nil && last.GetCommitTime() > f.end.GetCommitTime() {
 		err = fmt.Errorf("%w: sequence=%d has commit_time=%d, expected at most the gap's end, %d", ErrFork, last.GetSequence(), last.GetCommitTime(), f.end.GetCommitTime())
 	}
-	if err = cmp.Or(err, f.store.archive.checkFreeSpace()); err != nil || len(batch) == 0 {
-		return err
+	release, spaceErr := f.store.archive.reserveFrameSpace(batch)
+	defer release()
+	if err != nil || len(batch) == 0 {
+		return cmp.Or(err, spaceErr)
 	}
 	// Other shards may be staging too.
-	if f.stagedBytes > min(f.maxBytes, 2*min(f.store.archive.computeStagingLimit(), f.maxBytes)) {
+	if f.stagedCount > 0 && errors.Is(spaceErr, ErrDiskFull) || f.stagedBytes > min(f.maxBytes, 2*min(f.store.archive.computeStagingLimit(), f.maxBytes)) {
 		return &StagingLimitError{EntryCount: f.stagedCount}
+	} else if spaceErr != nil {
+		return spaceErr
 	}
 	for _, encoded := range batch {
 		f.stagedBytes, f.stagedCount = f.stagedBytes+uint64(len(encoded)), f.stagedCount+1

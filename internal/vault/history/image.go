@@ -294,7 +294,8 @@ func (w *imageWriter) append(ctx context.Context, rows []*logentry.Row) error {
 			items = append(items, mustMarshal(row))
 		}
 	}
-	err := w.store.archive.checkFreeSpace()
+	release, err := w.store.archive.reserveFrameSpace(items)
+	defer release()
 	if err != nil || len(items) == 0 {
 		return err
 	}

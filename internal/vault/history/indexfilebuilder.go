@@ -91,7 +91,9 @@ func (v *verifier) verifyFiles(ctx context.Context, isSelected func(*intervalFil
 // the first of manifests. If it finds damage, it signs that instead. It requires maintenanceMutex.
 func (v *verifier) buildFile(ctx context.Context, manifests manifestRange, replaced *intervalFile) error {
 	// A file shrinks the local index, so it may use the space that is reserved for that.
-	if err := cmp.Or(v.archive.checkSpaceAboveMinimum(0), v.chain.completeFailedCommit(ctx)); err != nil {
+	release, spaceErr := v.archive.reserveSpace(0, 0)
+	release()
+	if err := cmp.Or(spaceErr, v.chain.completeFailedCommit(ctx)); err != nil {
 		return err
 	}
 	state, last := v.chain.getCommitted()
@@ -131,12 +133,16 @@ func (v *verifier) storeFile(ctx context.Context, builder *intervalBuilder, repl
 	objectName := v.options.locateIndexObject(v.number, name).Name
 	builder.summary.addRecords(&builder.records, v.number)
 	content, err := builder.records.Encode(v.options.Keys, objectName, interval)
-	if err = cmp.Or(err, v.archive.checkSpaceAboveMinimum(uint64(len(content)))); err != nil {
+	if err != nil {
 		return err
 	}
 	source := objectstore.Source{FS: v.options.FS, Path: v.options.formatStagingPath(v.number, "index"), Size: int64(len(content))}
 	defer func() { _ = source.FS.Remove(source.Path) }()
-	if err := writeFile(source.FS, source.Path, content); err != nil {
+	release, err := v.archive.reserveSpace(uint64(len(content)), 0)
+	if err == nil {
+		err = writeFile(source.FS, source.Path, content)
+	}
+	if release(); err != nil {
 		return err
 	}
 	if _, err := v.options.Store.Create(ctx, objectName, source, time.Unix(0, interval.GetRetainUntil())); err != nil {

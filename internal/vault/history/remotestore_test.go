@@ -35,8 +35,8 @@ func (s remoteStore) CheckLock(context.Context, objectstore.Object, time.Time) e
 	return nil
 }
 
+// runWithRemoteStore must not run in parallel with other tests, because the process has one queue for its disk reads.
 func runWithRemoteStore(t *testing.T, test func(*testing.T, *fixture)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		test(t, newFixture(t, 1, func(options *history.Options) { options.Store = remoteStore{options.Store} }))
 	})

@@ -22,18 +22,26 @@ func (a *Archive) ComputeRequiredFreeBytes() uint64 {
 	return a.options.MinimumFreeBytes + a.index.reservedBytes.Load()
 }
 
-// checkFreeSpace must precede each write of history.
-func (a *Archive) checkFreeSpace() error {
-	return a.checkSpaceAboveMinimum(a.index.reservedBytes.Load())
+// reserveFrameSpace must precede each write of history. See reserveSpace.
+func (a *Archive) reserveFrameSpace(items [][]byte) (release func(), err error) {
+	var byteCount uint64
+	for _, item := range items {
+		byteCount += uint64(len(item))
+	}
+	return a.reserveSpace(byteCount, a.index.reservedBytes.Load())
 }
 
-// checkSpaceAboveMinimum accepts a file system that cannot report its usage; its writes fail when it is full.
-func (a *Archive) checkSpaceAboveMinimum(byteCount uint64) error {
+// reserveSpace fails unless byteCount fits above the minimum and indexBytes, beside the writes of the other shards. The caller
+// calls release after its write, also after an error. A file system that cannot report its usage fails when it is full.
+func (a *Archive) reserveSpace(byteCount, indexBytes uint64) (release func(), err error) {
+	writingBytes := a.writingBytes.Add(byteCount)
+	release = func() { a.writingBytes.Add(-byteCount) }
 	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
-	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes+byteCount {
-		return fmt.Errorf("%w: free_bytes=%d, minimum %d, and %d for the index", ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes, byteCount)
+	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes+indexBytes+writingBytes {
+		return release, fmt.Errorf("%w: free_bytes=%d, minimum %d, %d for the index, and %d for the writes in progress",
+			ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes, indexBytes, writingBytes)
 	}
-	return a.index.checkWritable()
+	return release, a.index.checkWritable()
 }
 
 // isSpaceLow reports whether less than a twentieth of the disk remains before ingest stops.

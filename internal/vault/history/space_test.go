@@ -2,13 +2,18 @@ package history_test
 
 import (
 	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/vault/history"
+	"github.com/tessaly/registry/internal/vault/history/historytest"
 )
 
 func TestIngestLeavesTheMinimumAndTheSpaceForACompactionOfTheIndex(t *testing.T) {
@@ -24,4 +29,35 @@ func TestIngestLeavesTheMinimumAndTheSpaceForACompactionOfTheIndex(t *testing.T)
 	require.Eventually(t, func() bool { return errors.Is(f.shard.Append(t.Context(), nil), history.ErrDiskFull) }, time.Minute, time.Millisecond)
 	disk.freeBytes.Store(2 * minimumBytes)
 	f.write(1)
+}
+
+func TestShardsReserveTheSpaceOfTheirFrames(t *testing.T) {
+	const minimumBytes, documentBytes = 1 << 30, 16 << 20
+	var duringSync atomic.Pointer[func()]
+	disk := &limitedDisk{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, "head") {
+			if hook := duringSync.Swap(nil); hook != nil {
+				(*hook)()
+			}
+		}
+		return nil
+	}))}
+	disk.freeBytes.Store(2 * minimumBytes)
+	options := historytest.NewOptions(t)
+	useFileSystem(disk)(&options)
+	options.MinimumFreeBytes = minimumBytes
+	archive := historytest.OpenArchive(t, options, 2)
+	appendDocument := func(shard uint32) error {
+		entry := &logentry.Entry{Mutations: []*logentry.Mutation{{
+			Type: logentry.MutationType_MUTATION_TYPE_PUT, Key: logentry.OwnerKey(logentry.KindAccountDocument, "app", 1), Value: make([]byte, documentBytes),
+		}}}
+		return archive.ListShards()[shard].Append(t.Context(), [][]byte{historytest.NewLog(shard).Add(entry)})
+	}
+
+	disk.freeBytes.Store(archive.ComputeRequiredFreeBytes() + documentBytes*7/4)
+	var concurrentErr error
+	duringSync.Store(new(func() { concurrentErr = appendDocument(1) }))
+	require.NoError(t, appendDocument(0))
+	require.ErrorIs(t, concurrentErr, history.ErrDiskFull)
+	require.NoError(t, appendDocument(1))
 }
