@@ -170,11 +170,13 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (overdue overdueCheck
 	// If no gateway answers promptly, a second copy only lengthens another queue.
 	canHedgeEarly := c.hasFailover() && !c.backlog.HasStandingQueue()
 	canHedgeLate, lateDelay := c.hasFailover(), c.options.HedgeDelay
+	// A later hedge would leave the other gateway no time to answer.
+	slowDelay := max(min(slowAnswerFactor*lateDelay, c.options.CheckTimeout/2), lateDelay)
 	outstandingCount := c.outstandingCheckCount.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now-s.lastReceiveTime < lateDelay {
-		canHedgeLate, lateDelay = canHedgeEarly, lateDelay*slowAnswerFactor
+		canHedgeLate, lateDelay = canHedgeEarly, slowDelay
 	}
 	nextDelay := c.options.HedgeDelay
 	for _, batch := range s.batches {
@@ -196,7 +198,7 @@ func (s *checkStream) takeOverdueChecks(now time.Duration) (overdue overdueCheck
 				isEarly := canHedgeEarly && check.resendCount == 0 && age >= earlyDelay
 				isLate := canHedgeLate && age >= lateDelay<<check.resendCount
 				overdue.isStalled = overdue.isStalled || (isEarly || isLate) && now-s.lastPromptTime >= earlyDelay
-				isExempt := age >= slowAnswerFactor*c.options.HedgeDelay<<check.resendCount
+				isExempt := age >= slowDelay<<check.resendCount
 				if isLate && (isExempt || c.hedgeBudget.takeLateHedge(outstandingCount)) || isEarly && c.hedgeBudget.takeEarlyHedge(outstandingCount) {
 					overdue.hedges = append(overdue.hedges, check.createHedge(s.gateway))
 				}

@@ -66,3 +66,14 @@ func TestWriteLeavesAGatewayThatPrefersAnother(t *testing.T) {
 		waitUntil(t, func() bool { return checkZone(t, c) == "a" })
 	})
 }
+
+func TestHedgePrecedesAShortCheckTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{30 * time.Millisecond, 150 * time.Millisecond} {
+		runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+			cluster.gateways[0].setMode(modeSilent)
+			c := cluster.openClient(t, func(options *client.Options) { options.CheckTimeout = timeout })
+			c.ExhaustHedgeBudget()
+			require.Equal(t, "b", checkZone(t, c), "timeout=%s", timeout)
+		})
+	}
+}

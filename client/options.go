@@ -55,7 +55,7 @@ type Options struct {
 	// MaxRequestTimeout.
 	RequestTimeout time.Duration
 	// HedgeDelay is how long a check waits before it is also sent to another gateway. If it is zero, the delay follows the
-	// observed latency, between 5 ms and DefaultHedgeDelay.
+	// observed latency, between 5 ms and DefaultHedgeDelay, but at most half of CheckTimeout.
 	HedgeDelay time.Duration
 	// MaxOutstandingChecks bounds unanswered checks. Further ones fail with ReasonOverloaded.
 	MaxOutstandingChecks int
@@ -103,7 +103,7 @@ func (o Options) resolve() (Options, error) {
 	err := errors.Join(
 		applyDefault("CheckTimeout", &o.CheckTimeout, DefaultCheckTimeout),
 		applyDefault("RequestTimeout", &o.RequestTimeout, DefaultRequestTimeout),
-		applyDefault("HedgeDelay", &o.HedgeDelay, DefaultHedgeDelay),
+		applyDefault("HedgeDelay", &o.HedgeDelay, min(DefaultHedgeDelay, o.CheckTimeout/2)),
 		applyDefault("MaxOutstandingChecks", &o.MaxOutstandingChecks, DefaultMaxOutstandingChecks),
 	)
 	return o, err
