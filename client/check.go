@@ -69,7 +69,7 @@ func (f CheckHandlerFunc) HandleCheck(result CheckResult, err error) { f(result,
 
 // Check reports whether a token is valid at some instant during the call. An error means that there
 // is no answer: no gateway gave one before the end of ctx or of Options.CheckTimeout, a shard that the
-// check needs is down, or the caller is not authorized to check.
+// check needs is down, a recovery has quarantined the token, or the caller is not authorized to check.
 func (c *Client) Check(ctx context.Context, token string) (CheckResult, error) {
 	return c.CheckRequired(ctx, token, Requirement{})
 }

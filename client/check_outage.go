@@ -63,3 +63,15 @@ func (s *checkStream) handleDownShard(check *pendingCheck, shard uint32, now tim
 	c.failCheck(check, newError(ReasonUnavailable,
 		"gateway=%s: shard=%d, which holds the token or the caller's admin token, is down", s.gateway.endpoint.Address, shard))
 }
+
+// handleQuarantine takes ownership of a check whose refusal is the registry's current answer, which no other gateway would change.
+// So it also completes a hedged check, the gateway's health does not change, and a probe counts as answered.
+func (s *checkStream) handleQuarantine(check *pendingCheck) {
+	if check.isProbe {
+		check.handler.HandleCheck(CheckResult{}, nil)
+		return
+	}
+	check.isSuperseded = false
+	s.client.failCheck(check, newError(ReasonUnavailable,
+		"gateway=%s: the token, or the caller's admin token, is quarantined until an operator accepts a recovery", s.gateway.endpoint.Address))
+}

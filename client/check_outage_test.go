@@ -83,3 +83,18 @@ func TestChecksReturnToAGatewayWhoseProbesMeetADownShard(t *testing.T) {
 	cluster.gateways[0].setMode(modeShardDown)
 	waitUntil(t, func() bool { return checkZone(t, c) == "a" })
 }
+
+// quarantinedToken is refused as quarantined by every mockGateway.
+const quarantinedToken = "quarantined"
+
+func TestCheckOfAQuarantinedTokenIsNotRetried(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		c, startTime := cluster.openClient(t, disableHedging), time.Now()
+		_, err := c.Check(t.Context(), quarantinedToken)
+		require.Equal(t, client.ReasonUnavailable, client.ReasonOf(err))
+		require.ErrorContains(t, err, "is quarantined")
+		require.Less(t, time.Since(startTime), client.DefaultHedgeDelay)
+		require.Zero(t, cluster.gateways[1].checkCount.Load())
+		require.Equal(t, "a", checkZone(t, c), "the local gateway stays preferred")
+	})
+}

@@ -225,6 +225,10 @@ func (s *checkStream) handleUnavailable(check *pendingCheck, answer *tessalyv1.C
 		s.handleDownShard(check, answer.GetDownShard(), now)
 		return
 	}
+	if answer.GetQuarantined() {
+		s.handleQuarantine(check)
+		return
+	}
 	s.lastError.Store(errNotFresh)
 	if !s.client.hasFailover() {
 		s.client.failCheck(check, newError(ReasonUnavailable, "gateway=%s: %s", s.gateway.endpoint.Address, errNotFresh.Message))

@@ -212,6 +212,8 @@ func (g *mockGateway) CheckStream(stream tessalyv1.CheckService_CheckStreamServe
 				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: new(uint32(1))}
 			case mode == modeShardDown && token != "valid", token == downToken:
 				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: new(uint32(0))}
+			case token == quarantinedToken:
+				results[index] = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, Quarantined: new(true)}
 			case strings.HasPrefix(token, "valid"):
 				results[index] = tessalyv1.CheckResponse{
 					Result: tessalyv1.CheckResult_CHECK_RESULT_VALID, Account: token, AccountUid: 7,

@@ -118,10 +118,13 @@ func (c *check) decide(record *index.Record, response *tessalyv1.CheckResponse) 
 	if record.Facts.Exists && c.access != nil && !c.access.Allows(registry.PermissionCheck, account) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_OUTSIDE_CALLER_PREFIX
 	}
+	var quarantined *bool
 	if !c.gateway.hasCurrentHistoryLocked(c.shard) {
 		result, reason = tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0
+	} else if result == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE && record.Facts.PrecedesQuarantine() {
+		quarantined = new(true)
 	}
-	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason}
+	*response = tessalyv1.CheckResponse{Result: result, InvalidReason: reason, Quarantined: quarantined}
 	if result == tessalyv1.CheckResult_CHECK_RESULT_VALID {
 		response.Account, response.AccountUid = account, record.AccountUID
 		response.Scopes = validity.ComputeEffectiveScopes(record.AccountScopes, record.TokenScopes)

@@ -78,7 +78,7 @@ func (c *check) decideWithoutToken(alias index.Alias) bool {
 	case alias.Exists:
 		return false
 	case alias.IsQuarantined:
-		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, 0)
+		*c.response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, Quarantined: new(true)}
 	default:
 		c.setResult(tessalyv1.CheckResult_CHECK_RESULT_INVALID, tessalyv1.InvalidReason_INVALID_REASON_MALFORMED)
 	}

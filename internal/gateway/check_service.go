@@ -114,8 +114,9 @@ type checkBatch struct {
 	// round is zero unless the batch was parked, during which it holds charged.
 	round   barrier.Round
 	charged *messageCharge
-	// callerDownShard is the DownShard of the check of the caller's admin token.
-	callerDownShard *uint32
+	// These are from the check of the caller's admin token, if that is unavailable.
+	callerDownShard   *uint32
+	callerQuarantined *bool
 	// resumeTask is resumeAtStream. It stays with the pooled value, so that a batch allocates no closure.
 	resumeTask func()
 }
@@ -280,6 +281,8 @@ func (s *checkStream) authorizeBatch(batch *checkBatch) error {
 	defer batchBuffersPool.Put(buffers)
 	access, isDecided, err := buffers.tryAuthorizeChecks(&s.caller, batch.arrival, batch.request.GetSendTimeUnixNanos())
 	if isDecided {
+		// Only the check of an admin token is ever unavailable, and it then has set this response.
+		batch.callerQuarantined = buffers.response.Quarantined
 		return s.startChecks(batch, buffers, access, err)
 	}
 	charged, err := s.chargeMessage(batch)
@@ -292,7 +295,7 @@ func (s *checkStream) authorizeBatch(batch *checkBatch) error {
 			buffers := batchBuffersPool.Get().(*batchBuffers)
 			defer batchBuffersPool.Put(buffers)
 			access, err := s.caller.authorizeToken(finished)
-			batch.callerDownShard = finished.response.DownShard
+			batch.callerDownShard, batch.callerQuarantined = finished.response.DownShard, finished.response.Quarantined
 			if err := s.startChecks(batch, buffers, access, err); err != nil {
 				s.end(err)
 			}
@@ -334,7 +337,9 @@ func (s *checkStream) startChecksLocked(batch *checkBatch, buffers *batchBuffers
 		checkID, response := request.GetFirstCheckId()+uint64(position), &buffers.responses[position]
 		requirement := getRequirement(request, position)
 		if accessErr != nil {
-			*response = tessalyv1.CheckResponse{Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: batch.callerDownShard}
+			*response = tessalyv1.CheckResponse{
+				Result: tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, DownShard: batch.callerDownShard, Quarantined: batch.callerQuarantined,
+			}
 		} else if !buffers.prefetcher.tryNow(&buffers.check, position, tokenString, response) {
 			if needsCharge {
 				var err error

@@ -160,3 +160,32 @@ func BenchmarkCheckBatch(b *testing.B) {
 		}
 	}
 }
+
+func TestResultNamesTheQuarantineOfItsTokenOrItsCaller(t *testing.T) {
+	for name, test := range map[string]struct {
+		callerSequence uint64
+		expected       []bool
+	}{"older caller": {2, []bool{true, true, true}}, "newer caller": {10, []bool{true, false, true}}} {
+		f := newCheckFixture(t, 1)
+		issueAt := func(account string, sequence uint64, scope string) string {
+			secret, id := token.Generate(token.SlotOf(account), token.ExpiryAt(time.Now().Add(time.Hour)))
+			f.commitRow(account, logentry.NameKey(logentry.KindAccount, account), &logentry.AccountRow{Uid: 1, Scopes: []string{scope}, CreatedSequence: sequence})
+			f.commitRow(account, logentry.TokenKey(logentry.KindToken, account, 1, id), &logentry.TokenRow{Scopes: []string{scope}, CreatedSequence: sequence + 1})
+			return secret
+		}
+		f.admin.adminToken = issueAt("admins/other", test.callerSequence, "tessaly:check")
+		f.admin.parseAdminToken()
+		tokens := []string{issueAt("older", 2, "read"), issueAt("newer", 10, "read"), "secret-of-another-system-0123456789"}
+		f.commitRow("", logentry.SingletonKey(logentry.KindRecovery), &logentry.RecoveryRow{StartSequence: 5})
+		arrival := f.readClocks()
+		f.completeRound(arrival.Monotonic + 1)
+		var message tessalyv1.CheckStreamResponse
+		require.NoError(t, message.UnmarshalVT(f.openStream(arrival)(tokens)))
+		var actual []bool
+		for _, result := range message.GetResults() {
+			require.Equal(t, result.GetQuarantined(), result.GetResult() == tessalyv1.CheckResult_CHECK_RESULT_UNAVAILABLE, name)
+			actual = append(actual, result.GetQuarantined())
+		}
+		require.Equal(t, test.expected, actual, name)
+	}
+}

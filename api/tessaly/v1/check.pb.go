@@ -246,7 +246,10 @@ type CheckResponse struct {
 	// been down for seconds while the gateway serves as many shards as most gateways. A retry is unlikely to succeed.
 	DownShard *uint32 `protobuf:"varint,9,opt,name=down_shard,json=downShard,proto3,oneof" json:"down_shard,omitempty"`
 	// Set if the result is valid. It is not secret, so a service can log it.
-	TokenId       string `protobuf:"bytes,10,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenId string `protobuf:"bytes,10,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Set only in an unavailable result of CheckStream: a recovery has quarantined the token, or the caller's admin token.
+	// Every gateway refuses it until an operator accepts the recovery.
+	Quarantined   *bool `protobuf:"varint,11,opt,name=quarantined,proto3,oneof" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +352,13 @@ func (x *CheckResponse) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *CheckResponse) GetQuarantined() bool {
+	if x != nil && x.Quarantined != nil {
+		return *x.Quarantined
+	}
+	return false
 }
 
 type CheckStreamRequest struct {
@@ -495,7 +505,7 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
 	"\x14send_time_unix_nanos\x18\x02 \x01(\x03R\x11sendTimeUnixNanos\x12\x14\n" +
 	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
-	"\baudience\x18\x04 \x01(\tR\baudience\"\xa3\x03\n" +
+	"\baudience\x18\x04 \x01(\tR\baudience\"\xda\x03\n" +
 	"\rCheckResponse\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.tessaly.v1.CheckResultR\x06result\x12@\n" +
 	"\x0einvalid_reason\x18\x02 \x01(\x0e2\x19.tessaly.v1.InvalidReasonR\rinvalidReason\x12\x18\n" +
@@ -509,8 +519,10 @@ const file_api_tessaly_v1_check_proto_rawDesc = "" +
 	"\n" +
 	"down_shard\x18\t \x01(\rH\x00R\tdownShard\x88\x01\x01\x12\x19\n" +
 	"\btoken_id\x18\n" +
-	" \x01(\tR\atokenIdB\r\n" +
-	"\v_down_shard\"\xb9\x01\n" +
+	" \x01(\tR\atokenId\x12%\n" +
+	"\vquarantined\x18\v \x01(\bH\x01R\vquarantined\x88\x01\x01B\r\n" +
+	"\v_down_shardB\x0e\n" +
+	"\f_quarantined\"\xb9\x01\n" +
 	"\x12CheckStreamRequest\x12$\n" +
 	"\x0efirst_check_id\x18\x01 \x01(\x04R\ffirstCheckId\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12/\n" +

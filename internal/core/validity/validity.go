@@ -134,6 +134,11 @@ func (f *TokenFacts) IsExpired(now int64) bool {
 	return f.Expiry <= f.Watermark || int64(f.Expiry)*1e9 <= now
 }
 
+// PrecedesQuarantine reports whether the token or its account may be older than a recovery that has not been accepted.
+func (f *TokenFacts) PrecedesQuarantine() bool {
+	return f.QuarantinedThrough != 0 && (!f.Exists || min(f.CreatedSequence, f.Account.CreatedSequence) <= f.QuarantinedThrough)
+}
+
 // MayBeImported is false if the token exists and is a native one.
 func (f *TokenFacts) MayBeImported() bool { return !f.Exists || f.CreatedSequence == ImportedSequence }
 
