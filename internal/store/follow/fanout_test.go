@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,8 @@ func TestPingsAnnounceTheLongestIntervalOfAnyGatewayWithLeases(t *testing.T) {
 		hub.options.Lease.LeaseDuration = time.Second
 		small, large := subscribe(t, hub), subscribe(t, hub)
 		for reported, expected := range map[time.Duration]time.Duration{0: 0, 7 * time.Millisecond: 7 * time.Millisecond, time.Hour: fanout.MaxInterval} {
+			// A store with one processor needs an interval for two gateways itself.
+			expected = max(expected, fanout.ComputeInterval(2, runtime.GOMAXPROCS(0)))
 			small.requests <- &nodepb.FollowRequest{PingNumber: 1, FanOutInterval: int64(reported)}
 			synctest.Wait()
 			hub.pingIfDue(time.Hour)
