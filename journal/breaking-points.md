@@ -18,7 +18,7 @@ Single runs of 5 to 11 s on a 32-vCPU Intel Xeon virtual machine that also ran b
 **The fleet beyond its capacity.** A caller with one check at a time cannot be refused more cheaply than it is answered, so the gateway refuses nothing, and the excess waits in the callers. The generator was saturated too, with a lag p99 of 389 ms.
 
 **Failover during an overload.** A unary caller that leaves a gateway after a timeout makes a handshake, which costs as much as 15 checks, and its first attempt is wasted. With survivors that other programs starved, the goodput fell from 130,000 to 22,000 checks/s within 7 s,
-and did not recover. How much of that fall the other programs caused is unknown. The Go client's part in such a loop [is fixed](fleet-failover.md#small-clients-multiplied-an-overload).
+and did not recover. How much of that fall the other programs caused is unknown. The gateway's part [is partly fixed](bug-reconnects-collapsed-an-overloaded-gateway.md). The Go client's part in such a loop [is fixed](fleet-failover.md#small-clients-multiplied-an-overload).
 
 **A slow gateway keeps its unary callers.** Its readiness stays true, and only `tessaly.v1.Preferred` fails, which a stock client does not watch. Ending its connections was not tried: every gateway can fail that service at once, and all callers would then reconnect.
 

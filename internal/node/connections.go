@@ -7,6 +7,7 @@ import (
 	"github.com/tessaly/registry/internal/base/memory"
 	"github.com/tessaly/registry/internal/base/openfiles"
 	"github.com/tessaly/registry/internal/config"
+	"github.com/tessaly/registry/internal/transport/poller"
 )
 
 const (
@@ -31,7 +32,8 @@ func (n *node) createConnectionLimiter() error {
 		n.logger.Info("the memory limit lowers max_connections", "memory_limit_bytes", limitBytes, "max_connections", maxConnections)
 	}
 	limiter := connlimit.NewLimiter(maxConnections, maxAnonymousBytes)
-	n.connections = limiter
+	eventLoop, _ := poller.GetShared() // The public server fails to start without it.
+	n.connections, limiter.MeasureInputAge = limiter, eventLoop.MeasureInputAge
 	n.metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessaly_public_connections", Help: "The open connections of both public listeners."},
 			func() float64 { return float64(limiter.GetStatistics().ConnectionCount) }),

@@ -4,21 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
-const (
-	// ProcessorsPerHandshake leaves most processors to the established connections while thousands of callers reconnect.
-	ProcessorsPerHandshake = 3
-	// handshakeCapacity is divided by the present number of processors, which can change.
-	handshakeCapacity = 1 << 20
-	// handshakeWaitTimeout counts from the accept. Both listeners' handshakes have timed out by then.
-	handshakeWaitTimeout = 10 * time.Second
-)
+// handshakeWaitTimeout counts from the accept. Both listeners' handshakes have timed out by then.
+const handshakeWaitTimeout = 10 * time.Second
 
 // Handshake bounds the TLS handshakes that compute the server's first flight at one time. One holds its slot from the
 // arrival of input until it next reads or writes, so a slow client holds none. The steps after the first write take no
@@ -26,11 +17,12 @@ const (
 //
 // It is safe for concurrent use.
 type Handshake struct {
-	slots *semaphore.Weighted
+	limiter *Limiter
 	// ctx ends at Finish or after handshakeWaitTimeout.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	heldWeight atomic.Int64
+	ctx    context.Context
+	cancel context.CancelFunc
+	// slotTime is the time since which the handshake has a slot, or nil.
+	slotTime atomic.Pointer[time.Time]
 	// isBounded is true from Begin until Finish.
 	isBounded atomic.Bool
 }
@@ -38,7 +30,7 @@ type Handshake struct {
 // Begin is called for an accepted connection, before the other methods. A nil limiter sets no bound.
 func (h *Handshake) Begin(limiter *Limiter) {
 	if limiter != nil {
-		h.slots = limiter.handshakeSlots
+		h.limiter = limiter
 		h.ctx, h.cancel = context.WithTimeout(context.Background(), handshakeWaitTimeout)
 		h.isBounded.Store(true)
 	}
@@ -58,20 +50,23 @@ func (h *Handshake) Read(source io.Reader, buffer []byte) (int, error) {
 }
 
 func (h *Handshake) acquireSlot() error {
-	weight := handshakeCapacity / int64(max(runtime.GOMAXPROCS(0)/ProcessorsPerHandshake, 1))
-	if err := h.slots.Acquire(h.ctx, weight); err != nil {
+	if err := h.limiter.handshakes.acquire(h.ctx); err != nil {
 		return fmt.Errorf("wait for other handshakes: %w", err)
 	}
 	// Finish clears isBounded before it releases the slot, so one of the two calls releases it.
-	if h.heldWeight.Store(weight); !h.isBounded.Load() {
+	if h.slotTime.Store(new(time.Now())); !h.isBounded.Load() {
 		h.releaseSlot()
 	}
 	return nil
 }
 
 func (h *Handshake) releaseSlot() {
-	if weight := h.heldWeight.Swap(0); weight > 0 {
-		h.slots.Release(weight)
+	if slotTime := h.slotTime.Swap(nil); slotTime != nil {
+		var inputAge time.Duration
+		if h.limiter.MeasureInputAge != nil {
+			inputAge = h.limiter.MeasureInputAge()
+		}
+		h.limiter.handshakes.release(time.Since(*slotTime), inputAge)
 	}
 }
 

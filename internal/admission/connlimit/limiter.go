@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tessaly/registry/internal/admission/budget"
 )
 
@@ -25,14 +23,16 @@ const (
 
 // Limiter is safe for concurrent use.
 type Limiter struct {
+	// MeasureInputAge returns how long the established connections' small requests wait. It is set before the first use, or is nil.
+	MeasureInputAge func() time.Duration
+
 	maxConnections    int
 	maxAnonymousBytes int64
 	calls             *budget.Budget
 	// recognized has a slot for each connection with a credential, and recognizedCount counts them.
 	recognized      *budget.Slots
 	recognizedCount atomic.Int64
-	// handshakeSlots has a size of handshakeCapacity.
-	handshakeSlots *semaphore.Weighted
+	handshakes      handshakeQueue
 
 	mutex sync.Mutex
 	// anonymous holds *Ticket values, the oldest first.
@@ -54,7 +54,7 @@ type Statistics struct {
 func NewLimiter(maxConnections int, maxAnonymousBytes int64) *Limiter {
 	return &Limiter{
 		maxConnections: maxConnections, maxAnonymousBytes: maxAnonymousBytes, calls: budget.New("calls", callBudgetBytes),
-		recognized: budget.NewSlots(maxConnections), handshakeSlots: semaphore.NewWeighted(handshakeCapacity),
+		recognized: budget.NewSlots(maxConnections),
 	}
 }
 

@@ -147,6 +147,17 @@ func (p *Poller) IsSaturated() bool {
 	return p.isSaturated()
 }
 
+// MeasureInputAge returns how long the oldest input has waited, other than bulk input.
+func (p *Poller) MeasureInputAge() time.Duration {
+	if p == nil {
+		return 0
+	}
+	now := ReadClock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue.rings[priorityInput].getAge(now)
+}
+
 // isSaturated requires the mutex.
 func (p *Poller) isSaturated() bool { return p.runnerCount >= p.processorCount-p.processorCount/4 }
 
