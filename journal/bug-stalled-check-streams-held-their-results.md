@@ -16,3 +16,4 @@
 | 100 | 2,523 MB | 274 MB |
 
 **Cost.** The batches of one stream no longer overlap while its connection is outside the event loop. Inside it, they never did.
+With this change and the [fair queue](bug-single-check-waited-for-every-stream.md), the Go client's peak was 1.69 to 1.73 million checks/s, against 1.62 to 1.67 million before, in three alternating runs of 5 s on a 32-vCPU AMD EPYC virtual machine.
