@@ -17,7 +17,7 @@ token or give it a child, and commit times do not order different shards.
 
 Each search covers the whole interval, so no order between shards is assumed. The searches repeat until none finds a new token.
 
-The figures are in [bug-slow-listings.md](bug-slow-listings.md). A principal that has issued nearly all tokens now costs about twice as much, because of the
+The figures are in [bug-slow-listings.md](bug-slow-listings.md). A principal that has issued nearly all tokens now costs two to three times as much, because of the
 lookup for each. The time still grows with the other writes in the principal's own seconds, and with the tokens of the accounts that it wrote.
 
 A vault of the previous release ignores the set of principals, which is only slow, and refuses the other two searches, so the command needs one upgraded copy.

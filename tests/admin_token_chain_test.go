@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 const mintedAdminCount = 3
@@ -142,4 +143,13 @@ func TestDividedCopyTracesAThiefsAdminTokenOnItsOtherNode(t *testing.T) {
 	c.runner.decodeJSON(&issued, exitSuccess, "token", "revoke", "--issued-by", chain.last, "--since", formatTime(chain.targetTime), "--dry-run")
 	require.Equal(t, accountCount+1, issued.TokenCount)
 	require.EqualValues(t, accountCount+1, c.restorePrefix("app/", chain.targetTime, "--changed-by", chain.thief).TokensRemoved)
+}
+
+func TestBlockWithoutAVaultProfileCoversAThiefsAdminTokens(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	c.commitWrite(client.CreateAccount{Name: "pay/a"})
+	chain := c.mintAdminChain()
+	c.liveRunner.runRestoreCommand(exitSuccess, "open", "--prefix", "pay/", "--to", formatTime(chain.targetTime), "--block", chain.thief, "--yes")
+	_, err := chain.lastClient.WriteBatch(c.ctx, []client.Operation{client.IssueToken{Account: "pay/a", TTL: time.Hour}})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorContains(t, err, "is blocked by restore") })
 }
