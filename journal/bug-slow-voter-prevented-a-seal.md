@@ -6,12 +6,13 @@
 
 **Cause.** `c1` answered the deposit of the seal on its open connection, so no voter had failed. [Only silence and a stalled disk](bug-stalled-voter.md) counted. After the reboot, the handshakes of a new connection exceeded its timeout of 2 s.
 
-**Fix.** A peer whose round trip has made it slow counts as failed for a seal. It also gets no witness limit when the third voter stops, because that limit would prevent the next seal.
+**Fix.** A peer that answers the deposit 500 ms later than the first one counts as failed. A peer whose round trip is that long also gets no witness limit, because that would prevent the next seal. Below 500 ms a new connection succeeds.
 
-**First attempt.** The slow time alone is not enough for the limit. It compares a peer with the fastest majority, which includes the slow voter as soon as another is down, so it decays within 2.5 s of each reboot. A flag therefore stays set until the round trip is short again.
+**Failed attempt.** I first used the round trip of the health reports, with a flag that outlasted the third voter's outage. It passed on real processes, and failed 1 of about 1,500 seeds. There the slow peer answered calls, but its reports had no round trip,
+probably because the stream in the other direction had not reconnected. The calls measure the very connection that matters, and need no state.
 
-**Rejected.** A longer connection timeout would also help after a crash, but delays the reconnection after every partition. The round trip without the comparison would withhold limits on any busy machine.
+**Rejected.** A longer connection timeout would also help after a crash, but delays the reconnection after every partition.
 
-**Tests.** `TestOrderlyRebootsBesideSlowLinksNeedOnlyTheWitness`, and the simulation's `reboots-in-outage`, which now also delays a zone's links by 150 ms to 1 s. On real processes the outage after the reboot fell from over 40 s to 0.3 s, at both delays.
+**Tests.** `TestOrderlyRebootBesideSlowLinksNeedsOnlyTheWitness`, and the simulation's `reboots-in-outage`, which now also delays a zone's links by 150 ms to 1 s. On real processes the outage after the reboot fell from over 40 s to 0.3 s, at both delays.
 
 **Cost.** As beside a stalled disk, a `trust-disk` that has only the slow voter lacks its limit, and needs `--witness-stopped` or the seal's lifetime.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/tessaly/registry/internal/base/wakeup"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/transport/codec"
@@ -65,8 +66,8 @@ type testStore struct {
 	cannotLead      atomic.Bool
 	isLagging       atomic.Bool
 	hasApplyBacklog atomic.Bool
-	// hasSlowLinks adds a minute to each round trip that the store or its peers measure between them.
-	hasSlowLinks atomic.Bool
+	// callDelay precedes each unary call to the store, and delayedCallCount counts those that it has delayed.
+	callDelay, delayedCallCount atomic.Int64
 	// isStarved stops the store's election timeouts. tickCount counts all ticks.
 	isStarved atomic.Bool
 	tickCount atomic.Int64
@@ -282,6 +283,10 @@ func (c testConnection) Invoke(ctx context.Context, method string, request, resp
 	if err := c.checkConnected(); err != nil {
 		return err
 	}
+	if delay := time.Duration(c.to.callDelay.Load()); delay > 0 {
+		wakeup.Sleep(ctx, delay)
+		c.to.delayedCallCount.Add(1)
+	}
 	return c.ClientConn.Invoke(c.addIdentity(ctx), method, request, response, options...)
 }
 
@@ -302,9 +307,6 @@ func (s testStream) SendMsg(message any) error {
 	batch, _ := message.(*nodepb.RaftBatch)
 	for _, sent := range batch.GetMessages() {
 		s.connection.to.receivedEntryCount.Add(int64(len(sent.Entries)))
-	}
-	if health := batch.GetHealth(); health.GetEchoTime() != 0 && (s.connection.from.hasSlowLinks.Load() || s.connection.to.hasSlowLinks.Load()) {
-		health.EchoTime -= int64(time.Minute)
 	}
 	if batch.GetPrecedesOffer() {
 		s.connection.to.hasOfferNotice.Store(true)

@@ -94,11 +94,11 @@ func (h *Host) sealReplicas(replicas []*Replica) error {
 		}
 		r.mutex.Unlock()
 	}
-	responses := h.depositSeals(groupsByPeer, nonce, h.options.PeerTimeout)
+	responses, slowIDs := h.depositSeals(groupsByPeer, nonce, h.options.PeerTimeout)
 	hasFailed := func(storeID uint64) bool {
-		p := h.getPeer(storeID)
+		stopTime := h.getPeer(storeID).stopTime.Load()
 		// A store with a stalled disk or slow links takes a seal, but would delay the report that a reboot needs.
-		isImpaired, stopTime := responses[storeID] == nil || responses[storeID].DiskStalled || p.hasSlowLink.Load(), p.stopTime.Load()
+		isImpaired := responses[storeID] == nil || responses[storeID].DiskStalled || slices.Contains(slowIDs, storeID)
 		return isImpaired && (stopTime == nil || time.Since(*stopTime) > clusterStopDuration)
 	}
 	witnessIDs := map[*Replica]uint64{}
@@ -144,11 +144,18 @@ func (r *Replica) storeSeal(seal *nodepb.Seal) error {
 	return r.log.Stage(raftlog.Write{Metadata: metadata}, func(error) {}) // The caller's WaitDurable reports a failure.
 }
 
-// depositSeals returns a response for each peer that runs.
-func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64, timeout time.Duration) map[uint64]*nodepb.DepositSealResponse {
+// getSlowCallDuration returns the round trip from which a peer counts as failed for a seal. The handshakes of a new connection to
+// it take three round trips, and soon exceed their timeout.
+func (h *Host) getSlowCallDuration() time.Duration { return h.options.PeerTimeout / 6 }
+
+// depositSeals returns a response for each peer that runs, and the peers that have answered getSlowCallDuration after the first.
+func (h *Host) depositSeals(
+	groupsByPeer map[uint64][]uint32, nonce uint64, timeout time.Duration,
+) (responses map[uint64]*nodepb.DepositSealResponse, slowIDs []uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	responses := map[uint64]*nodepb.DepositSealResponse{}
+	responses = map[uint64]*nodepb.DepositSealResponse{}
+	var firstResponseTime time.Time
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for storeID, groups := range groupsByPeer {
@@ -163,11 +170,17 @@ func (h *Host) depositSeals(groupsByPeer map[uint64][]uint32, nonce uint64, time
 			response, _ := client.DepositSeal(ctx, &nodepb.DepositSealRequest{Header: h.newHeader(storeID), Groups: groups, Nonce: nonce}, readiness)
 			mutex.Lock()
 			defer mutex.Unlock()
-			responses[storeID] = response
+			switch responses[storeID] = response; {
+			case response == nil:
+			case firstResponseTime.IsZero():
+				firstResponseTime = time.Now()
+			case time.Since(firstResponseTime) > h.getSlowCallDuration():
+				slowIDs = append(slowIDs, storeID)
+			}
 		})
 	}
 	calls.Wait()
-	return responses
+	return responses, slowIDs
 }
 
 func (s *service) DepositSeal(ctx context.Context, request *nodepb.DepositSealRequest) (*nodepb.DepositSealResponse, error) {

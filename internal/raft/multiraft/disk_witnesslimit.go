@@ -111,8 +111,7 @@ func (h *Host) updateWitnessLimits() {
 		p, sent, incarnation := h.getPeer(storeID), h.incarnations.getSentLimit(storeID), h.incarnations.getHighest(storeID)
 		limit := &nodepb.WitnessLimit{Active: hasLostVoter || hasUnseenVoter && sent.GetActive()}
 		if limit.Active {
-			// A voter with a slow link has failed, and a limit at it would prevent the seals that this needs.
-			if !h.hasVerifiedAllReplicas() || p.hasSlowLink.Load() {
+			if !h.hasVerifiedAllReplicas() {
 				continue
 			}
 			limit.StoreIds = runningIDs
@@ -160,12 +159,16 @@ func (h *Host) sendWitnessLimit(ctx context.Context, storeID uint64, limit *node
 		return err
 	}
 	// A limit that is logged for a failed receiver would prevent seals for its whole outage, so a call without one comes first.
+	startTime := time.Now()
 	response, err := client.LimitWitnesses(ctx, &nodepb.LimitWitnessesRequest{Header: h.newHeader(storeID)}, grpc.WaitForReady(!limit.Active))
 	if err != nil {
 		return err
 	}
 	if limit.Active && response.DiskStalled {
 		return status.Errorf(codes.Unavailable, "store_id=%016x has a stalled disk", storeID)
+	}
+	if roundTrip := time.Since(startTime); limit.Active && roundTrip > h.getSlowCallDuration() {
+		return status.Errorf(codes.Unavailable, "store_id=%016x has round_trip=%s, expected at most %s", storeID, roundTrip, h.getSlowCallDuration())
 	}
 	// After a cut, the receiver's own stream can take a whole connection timeout longer to reopen.
 	h.recordContact(h.getPeer(storeID), new(time.Now()))

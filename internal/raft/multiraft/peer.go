@@ -34,9 +34,6 @@ type peer struct {
 	probation probation.Record
 	// slowTime is FollowerStatus.SlowFor. Only the ticker's goroutine changes it.
 	slowTime atomic.Int64
-	// hasSlowLink is set once a slow peer's round trip exceeds the election timeout, and for as long as it does. Unlike slowTime it
-	// outlasts another voter's outage, during which this peer is part of the fastest majority.
-	hasSlowLink atomic.Bool
 	// incomingStreamCount counts the open SendMessages calls from the peer.
 	incomingStreamCount atomic.Int32
 	// wasConnected is set if there was such a call at the last tick, or since.

@@ -58,17 +58,12 @@ func (h *Host) measureSlowPeers(voterIDs, memberIDs []uint64) {
 	majorityLatency, roundDuration := latencies[(len(latencies)-1)/2], healthReportTicks*h.tickInterval
 	for _, storeID := range memberIDs {
 		health, p := h.getHealth(storeID), h.getPeer(storeID)
-		if health == nil {
-			continue
-		}
-		isLinkLate := health.linkRoundTrip > h.options.ElectionTimeout
-		if (h.isStalled(health) || isLinkLate) && health.getLatency()/slowFactor > majorityLatency {
+		switch {
+		case health == nil:
+		case (h.isStalled(health) || health.linkRoundTrip > h.options.ElectionTimeout) && health.getLatency()/slowFactor > majorityLatency:
 			p.slowTime.Store(int64(min(p.getSlowTime()+roundDuration, maxSlowTime)))
-		} else {
+		default:
 			p.slowTime.Store(int64(max(p.getSlowTime()-recoveryFactor*roundDuration, 0)))
-		}
-		if health.linkRoundTrip != 0 {
-			p.hasSlowLink.Store(isLinkLate && (p.hasSlowLink.Load() || p.getSlowTime() > maxPromptDelay))
 		}
 	}
 }

@@ -157,25 +157,24 @@ func TestOrderlyRebootsBesideAStalledDiskNeedOnlyTheWitness(t *testing.T) {
 	}
 }
 
-func TestOrderlyRebootsBesideSlowLinksNeedOnlyTheWitness(t *testing.T) {
+func TestOrderlyRebootBesideSlowLinksNeedsOnlyTheWitness(t *testing.T) {
 	t.Parallel()
-	c := startGroup(t, 3, nil)
+	const peerTimeout = 9 * time.Second
+	c := startGroup(t, 3, func(options *Options) { options.PeerTimeout = peerTimeout })
 	c.waitForConvergence(testGroup, 1, 2, 3)
 	c.waitUntilAbleToSeal()
-	c.stores[3].hasSlowLinks.Store(true)
-	for _, storeID := range []uint64{1, 2, 1} {
-		rebooted, witness := c.stores[storeID], c.stores[3-storeID]
-		for _, s := range []*testStore{rebooted, witness} {
-			waitUntil(t, "store 3 counts as slow", s.host.getPeer(3).hasSlowLink.Load)
-			s.waitForUnlimitedWitnesses()
-		}
-		sealed := rebooted.getReplica()
-		rebooted.shutDownInOrder()
-		require.Equal(t, witness.id, sealed.record.Seal.GetWitnessStoreId())
-		waitUntil(t, "the slow time has decayed", func() bool { return witness.host.getPeer(3).getSlowTime() == 0 })
-		require.False(t, witness.host.incarnations.getSentLimit(3).GetActive())
-		rebooted.bootCount++
-		rebooted.start()
-		c.waitForConvergence(testGroup, 1, 2, 3)
-	}
+	rebooted, witness, slow := c.stores[1], c.stores[2], c.stores[3]
+	slow.callDelay.Store(int64(peerTimeout * 2 / 3))
+	sealed := rebooted.getReplica()
+	rebooted.shutDownInOrder()
+	require.Equal(t, witness.id, sealed.record.Seal.GetWitnessStoreId())
+
+	// A limit at the slow store would prevent the witness's own seal.
+	callCount := slow.delayedCallCount.Load()
+	waitUntil(t, "the witness has called the slow store twice", func() bool { return slow.delayedCallCount.Load() >= callCount+2 })
+	require.False(t, witness.host.incarnations.getSentLimit(slow.id).GetActive())
+	slow.callDelay.Store(int64(time.Hour))
+	rebooted.bootCount++
+	rebooted.start()
+	c.waitForConvergence(testGroup, 1, 2)
 }
