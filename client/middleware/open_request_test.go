@@ -244,3 +244,16 @@ func TestRevocationEndsAStalledDownloadOverTLS(t *testing.T) {
 		requireEndAfterRevocation(t, checker, func() { <-returned })
 	})
 }
+
+type panickingReader struct{}
+
+func (panickingReader) Read([]byte) (int, error) { panic(http.ErrAbortHandler) }
+
+// net/http recovers from a panic only on the handler's goroutine.
+func TestPanicOfAnOuterBodyReachesTheHandler(t *testing.T) {
+	authorizer, _ := newAuthorizer()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", panickingReader{})
+	request.Header.Set("Authorization", "Bearer valid")
+	handler := authorizer.Handler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.ReadAll(request.Body) }))
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(httptest.NewRecorder(), request) })
+}

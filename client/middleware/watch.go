@@ -65,13 +65,25 @@ func (w *watch) getRefusal() error {
 	}
 }
 
-// runUntilRefused calls transfer on another goroutine, and abandons it at a refusal.
+// runUntilRefused calls transfer on another goroutine, and abandons it at a refusal. A panic of transfer continues on the caller's
+// goroutine, where the server can recover from it.
 func (w *watch) runUntilRefused(transfer func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- transfer() }()
+	type transferResult struct {
+		err        error
+		panicValue any
+	}
+	results := make(chan transferResult, 1)
+	go func() {
+		var err error
+		defer func() { results <- transferResult{err, recover()} }()
+		err = transfer()
+	}()
 	select {
-	case err := <-result:
-		return err
+	case result := <-results:
+		if result.panicValue != nil {
+			panic(result.panicValue)
+		}
+		return result.err
 	case <-w.refused:
 		return w.refusal
 	}
