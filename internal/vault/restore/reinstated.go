@@ -39,7 +39,9 @@ func (p *planner) planReinstatedWrites(ctx context.Context, s step) error {
 		if err != nil {
 			return fmt.Errorf("read the history of account=%q: %w", s.message.GetAccount(), err)
 		}
-		p.addReinstatedWrite(version)
+		if !version.FromImage {
+			p.addReinstatedWrite(version)
+		}
 		p.plan.RequiresAcceptance = p.plan.GetRequiresAcceptance() || found.principal != "" || len(p.listPossibleOrigins(version, found)) > 0
 	}
 	return nil
@@ -71,9 +73,13 @@ func lowerFirstReinstatedTime(plan *vaultv1.RestorePlan, commitTime *timestamppb
 
 // scanUndoneWrites yields the writes through targetSequence that a later restore has undone. It reads versions, which is newest
 // first and ends with the record's absence, up to twice, and only as far back as the restores have gone.
+// A result with FromImage stands for writes that the history may lack.
 func scanUndoneWrites(versions iter.Seq2[recordVersion, error], targetSequence uint64) iter.Seq2[*history.Version, error] {
 	return history.NewScan(func(emit func(*history.Version) error) error {
-		endSequences, err := findRestoredSequences(versions, targetSequence)
+		endSequences, hasUnknownValue, err := findRestoredSequences(versions, targetSequence)
+		if err == nil && hasUnknownValue {
+			err = emit(&history.Version{FromImage: true})
+		}
 		firstEnd := slices.Min(endSequences[:])
 		if err != nil || firstEnd >= targetSequence {
 			return err
@@ -81,8 +87,8 @@ func scanUndoneWrites(versions iter.Seq2[recordVersion, error], targetSequence u
 		var newer recordVersion
 		for version, err := range versions {
 			isUndone := false
-			// The sweep and an image have no principal.
-			if err == nil && newer.Version != nil && newer.Sequence <= targetSequence && newer.Principal != "" {
+			// The sweep has no principal.
+			if err == nil && newer.Version != nil && newer.Sequence <= targetSequence && (newer.Principal != "" || newer.FromImage) {
 				for field, value := range newer.fields {
 					isUndone = isUndone || newer.Sequence > endSequences[field] && value != version.fields[field]
 				}
@@ -99,8 +105,9 @@ func scanUndoneWrites(versions iter.Seq2[recordVersion, error], targetSequence u
 }
 
 // findRestoredSequences returns, for each field, the oldest version to whose value a restore after targetSequence has returned it,
-// and otherwise targetSequence. A restore has undone every change of the field since it last had that value.
-func findRestoredSequences(versions iter.Seq2[recordVersion, error], targetSequence uint64) (sequences [len(recordFields{})]uint64, _ error) {
+// and otherwise targetSequence. A restore has undone every change of the field since it last had that value. hasUnknownValue
+// reports a restored value that no older version has, although an image has replaced some of those.
+func findRestoredSequences(versions iter.Seq2[recordVersion, error], targetSequence uint64) (sequences [len(recordFields{})]uint64, hasUnknownValue bool, _ error) {
 	type fieldValue struct {
 		field int
 		value string
@@ -108,11 +115,12 @@ func findRestoredSequences(versions iter.Seq2[recordVersion, error], targetSeque
 	for field := range sequences {
 		sequences[field] = targetSequence
 	}
-	pending := map[fieldValue]bool{}
+	pending, hasImage := map[fieldValue]bool{}, false
 	for version, err := range versions {
 		if err != nil || version.Sequence <= targetSequence && len(pending) == 0 {
-			return sequences, err
+			return sequences, false, err
 		}
+		hasImage = hasImage || version.FromImage
 		for field, value := range version.fields {
 			key := fieldValue{field, value}
 			if pending[key] {
@@ -123,7 +131,7 @@ func findRestoredSequences(versions iter.Seq2[recordVersion, error], targetSeque
 			}
 		}
 	}
-	return sequences, nil
+	return sequences, hasImage && len(pending) > 0, nil
 }
 
 // scanRecordVersions returns the argument of scanUndoneWrites for an account or token row.

@@ -82,3 +82,24 @@ func TestSearchForUndoneWritesEndsAtTheRestoredVersion(t *testing.T) {
 	require.Len(t, undone, 3)
 	require.Less(t, readCount, 20)
 }
+
+func TestUndoneWritesThatTheHistoryLacksAreReportedAsUnknown(t *testing.T) {
+	restored := recordVersion{&history.Version{Sequence: 9, Principal: "restore:job"}, recordFields{"1", "original"}}
+	image := recordVersion{&history.Version{Sequence: 5, FromImage: true}, recordFields{"1", "damaged"}}
+	original := recordVersion{&history.Version{Sequence: 1, Principal: "client:owner"}, restored.fields}
+	later := recordVersion{&history.Version{Sequence: 8, Principal: "client:a"}, image.fields}
+	absent := recordVersion{Version: new(history.Version)}
+	for name, test := range map[string]struct {
+		versions        []recordVersion
+		expectedUnknown bool
+	}{
+		"the write is in a gap":               {[]recordVersion{restored, image, original, absent}, true},
+		"the history starts after the write":  {[]recordVersion{restored, image, absent}, true},
+		"the creation is missing":             {[]recordVersion{{Version: restored.Version}, image, absent}, true},
+		"the write is after the target time":  {[]recordVersion{restored, later, {image.Version, original.fields}, absent}, false},
+		"the history is whole, the value new": {[]recordVersion{restored, {original.Version, image.fields}, absent}, false},
+	} {
+		undone, _ := collectUndoneWrites(t, test.versions, 6)
+		require.Equal(t, test.expectedUnknown, slices.ContainsFunc(undone, func(version *history.Version) bool { return version.FromImage }), name)
+	}
+}
