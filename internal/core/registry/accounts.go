@@ -75,17 +75,18 @@ func (e *evaluator) updateAccount(request *tessalyv1.UpdateAccountRequest) (effe
 			}
 		}
 	}
-	isValidityUnchanged := disabled == row.GetDisabled() && slices.Equal(scopes, row.GetScopes())
+	changed := writtenFields{scopes: !slices.Equal(scopes, row.GetScopes()), disabled: disabled != row.GetDisabled(), document: request.Document != nil}
 	e.recordScopeChange(e.CommitTime, name, row.GetScopes(), scopes)
 	row.Scopes, row.Disabled, row.Revision, row.UpdateTime = scopes, disabled, e.Sequence, e.CommitTime
 	account.isIssuable = account.isIssuable && !disabled
-	e.putRow(logentry.NameKey(logentry.KindAccount, name), row).ValidityUnchanged = isValidityUnchanged
+	e.putRow(logentry.NameKey(logentry.KindAccount, name), row).ValidityUnchanged = !changed.scopes && !changed.disabled
 	if request.Document != nil {
 		e.replaceDocument(logentry.OwnerKey(logentry.KindAccountDocument, name, row.GetUid()), request.GetDocument())
 	}
 	e.recordFencedWrite(name, row.GetUid(), writtenFields{
 		scopes: request.Scopes != nil, disabled: request.Disabled != nil, document: request.Document != nil, disabledValue: disabled,
 	})
+	e.addPendingAccountWrites(name, row, changed)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_ACCOUNT, name: name, uid: row.GetUid(), hasRevision: true}, nil
 }
 
@@ -117,6 +118,7 @@ func (e *evaluator) deleteAccount(request *tessalyv1.DeleteAccountRequest) (effe
 	}
 	uid := account.row.GetUid()
 	e.recordScopeChange(e.CommitTime, name, account.row.GetScopes(), nil)
+	e.addPendingAccountDeletion(name, account.row)
 	account.row, account.isIssuable = nil, false
 	e.recordFencedWrite(name, uid, writtenFields{})
 	e.deleteRow(logentry.NameKey(logentry.KindAccount, name))

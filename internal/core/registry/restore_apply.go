@@ -32,7 +32,8 @@ type stepApplier struct {
 	fence     *logentry.RestoreFence
 	watermark token.Expiry
 	// blockedIDs are the tokens among the job's blocked principals. The job gives neither them nor their accounts access back.
-	blockedIDs []token.ID
+	blockedIDs       []token.ID
+	hasPendingWrites bool
 
 	// name is the current account. live is its row and written its write after the fence, or nil.
 	name    string
@@ -61,6 +62,7 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 	r.reserveMutations(len(steps))
 	applier := &stepApplier{
 		restorer: r, job: job, report: getReport(job), fence: fence, watermark: r.getWatermark(), blockedIDs: ListBlockedTokenIDs(fence.GetBlockedPrincipals()),
+		hasPendingWrites: r.getPendingCount(fence) > 0,
 	}
 	for len(steps) > 0 {
 		count := 1
@@ -91,6 +93,9 @@ func (a *stepApplier) applyAccountSteps(steps []*nodepb.RestoreStep) (isSkipped 
 	a.name = steps[0].GetAccount()
 	a.live, a.written = a.getAccountRow(a.name), a.getFencedWrite(a.fence, a.name)
 	a.scheduledUID, a.blockedUIDs = 0, steps[0].GetBlockedUids()
+	if a.written != nil {
+		a.resolvePendingWrites("", keptDeletion)
+	}
 	if a.skipIfReplaced(steps[0].GetTargetUid()) {
 		return true
 	}
@@ -134,6 +139,7 @@ func (a *stepApplier) skipIfReplaced(targetUID uint64) bool {
 	case wasTarget && a.live == nil:
 		a.reportKeptWrite("", keptDeletion)
 	default:
+		a.resolvePendingWrites("", keptScopes, keptDisabled, keptDocument)
 		a.report.ConflictCount++
 		a.report.Conflicts = appendEntries(a.report.GetConflicts(), a.name)
 	}
@@ -141,6 +147,7 @@ func (a *stepApplier) skipIfReplaced(targetUID uint64) bool {
 }
 
 func (a *stepApplier) reportKeptWrite(tokenID, field string) {
+	a.resolvePendingWrites(tokenID, field)
 	a.report.KeptWriteCount++
 	a.report.KeptWrites = appendEntries(a.report.GetKeptWrites(), &tessalyv1.KeptWrite{Account: a.name, TokenId: tokenID, Field: field})
 }
@@ -154,10 +161,14 @@ func (a *stepApplier) removeToken(targetUID uint64, action *nodepb.TokenRemoval)
 	id, uid := token.ID(action.GetTokenId()), action.GetAccountUid()
 	a.removeGainingReplacement(action)
 	var row logentry.TokenRow
-	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) || a.isCreatedAfterFence(a.fence, &row) {
+	if !a.getRow(logentry.TokenKey(logentry.KindToken, a.name, uid, id), &row) {
+		a.resolvePendingWrites(id.String(), keptDeletion)
+		return
+	} else if a.isCreatedAfterFence(a.fence, &row) {
 		return
 	}
 	if row.GetRevision() > a.fence.GetSequence() {
+		a.resolvePendingWrites(id.String(), keptDocument)
 		if uid != targetUID || !a.mayGainAccess(action, &row) {
 			a.putValue(a.buildFencedTokenKey(uid, id), nil)
 			a.reportKeptWrite(id.String(), keptToken)
@@ -202,6 +213,8 @@ func (a *stepApplier) resolveAccess(row *logentry.AccountRow) AccountAccess {
 	reportField := func(field string, isTarget, isLive, isWritten bool) {
 		if !isTarget {
 			a.reportKeptWrite("", field)
+		} else if isWritten {
+			a.resolvePendingWrites("", field)
 		}
 		if isWritten && !isLive {
 			a.reportOverriddenWrite("", field)
@@ -298,7 +311,9 @@ func (a *stepApplier) restoreToken(targetUID uint64, action *nodepb.TokenRestora
 		a.recreateToken(record, action)
 	case action.Document == nil:
 	case record.row.GetRevision() > a.fence.GetSequence():
-		if !a.isRevertedEarly(record, action) {
+		if a.isRevertedEarly(record, action) {
+			a.resolvePendingWrites(record.id.String(), keptDocument)
+		} else {
 			a.reportKeptWrite(record.id.String(), keptDocument)
 		}
 	default:

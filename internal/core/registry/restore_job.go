@@ -275,6 +275,7 @@ func FinishRestoreJob(reader Reader, environment Environment, request *nodepb.Fi
 			// closeJob writes the row.
 			r.restoreBlocks = append(r.getBlocks(), fence)
 		}
+		r.reportPendingWrites(r.joinReportParts(job), fence)
 		r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_FINISHED)
 	}
 	return r.buildOutcome(rejection, job)
@@ -302,7 +303,7 @@ func CancelRestoreJob(reader Reader, environment Environment, request *nodepb.Ca
 		return r.buildOutcome(nil, job)
 	}
 	job.CancelReason, job.AwaitsAuthorizedWrites = request.GetReason(), job.GetChangedAdminAccount()
-	r.closeJob(job, tessalyv1.RestoreState_RESTORE_STATE_CANCELLED)
+	r.closeJob(r.joinReportParts(job), tessalyv1.RestoreState_RESTORE_STATE_CANCELLED)
 	return r.buildOutcome(nil, job)
 }
 
@@ -317,9 +318,9 @@ func CompleteCancellation(reader Reader, environment Environment, request *nodep
 	return r.buildOutcome(nil, job)
 }
 
+// closeJob takes a job whose report has passed joinReportParts.
 func (r *restorer) closeJob(job *logentry.RestoreJobRow, state tessalyv1.RestoreState) {
 	if IsRestoreJobOpen(job) {
-		r.joinReportParts(job)
 		r.replaceFences(deleteJobFence(r.getFences(), job), r.getBlocks())
 		r.deleteRange(logentry.FencedWriteKey(job.GetFenceSequence(), nil), logentry.FencedWriteKey(job.GetFenceSequence()+1, nil))
 	}

@@ -248,6 +248,7 @@ func (e *evaluator) updateToken(request *tessalyv1.UpdateTokenRequest) (effect, 
 		return effect{}, err
 	}
 	e.replaceTokenDocument(record, request.GetDocument(), e.Sequence)
+	e.addPendingTokenWrite(record, keptDocument)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_UPDATE_TOKEN, name: record.account, uid: record.uid, hasRevision: true}, nil
 }
 
@@ -264,6 +265,7 @@ func (e *evaluator) deleteToken(request *tessalyv1.DeleteTokenRequest) (effect, 
 	}
 	e.deleteTokenRows(record.account, record.uid, record.id)
 	e.recordFencedDeletion(record)
+	e.addPendingTokenWrite(record, keptDeletion)
 	return effect{operationType: logentry.OperationType_OPERATION_TYPE_DELETE_TOKEN, name: record.account, uid: record.uid}, nil
 }
 
