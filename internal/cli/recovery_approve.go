@@ -30,6 +30,8 @@ const seedChangeDelay = time.Second
 type shardTransfer struct {
 	*vaultv1.WaitingShard
 	senders []*vaultClient
+	// laterRuns are the entries that the copies have after that state.
+	laterRuns []copyRun
 }
 
 func newRecoveryApproveCommand(app *application) *cobra.Command {
@@ -58,7 +60,7 @@ recovery that you know of. It needs only the vault profile. If it is interrupted
 }
 
 func runRecoveryApprove(ctx context.Context, app *application, client *vaultClient, allowsUncheckedImage bool) error {
-	transfers, unreachableStores, err := planTransfers(ctx, app, client)
+	transfers, unreachableStores, err := planJoinedTransfers(ctx, app, client)
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func runRecoveryApprove(ctx context.Context, app *application, client *vaultClie
 		transfers = nil
 		// A store that returns with a newer log takes a shard over, in a further epoch.
 		if errors.Join(slices.Collect(maps.Values(failures))...) != nil && wakeup.Sleep(ctx, seedChangeDelay) {
-			transfers, _, _ = planTransfers(ctx, app, client) // Without a plan, the failures stand.
+			transfers, _, _ = planJoinedTransfers(ctx, app, client) // Without a plan, the failures stand.
 			transfers = slices.DeleteFunc(transfers, func(transfer shardTransfer) bool { return transfer.Epoch <= shards[transfer.Shard].GetEpoch() })
 		}
 	}
@@ -88,14 +90,22 @@ func runRecoveryApprove(ctx context.Context, app *application, client *vaultClie
 // sendTransfers asks for a confirmation, and returns the result of each transfer.
 func sendTransfers(ctx context.Context, app *application, client *vaultClient, transfers []shardTransfer, allowsUncheckedImage bool,
 ) ([]copyResult[*tessalyv1.ShardRecovery], error) {
+	var joinedShards []uint32
 	for _, transfer := range transfers {
+		if transfer.checkJoined() != nil {
+			continue
+		}
+		joinedShards = append(joinedShards, transfer.Shard)
 		app.printProgress("shard %d: started by %s on store %s; copy %s has the state of %s", transfer.Shard, transfer.StartedBy, transfer.Store,
 			transfer.senders[0].copies[0].name, cmp.Or(convertTimestamp(transfer.CommitTime).String(), "no time"))
+		transfer.printLostRuns(app)
 	}
-	if err := app.confirm(ctx, "Send %d shards to these stores, and start a new history for them?", len(transfers)); err != nil {
-		return nil, err
+	if len(joinedShards) > 0 {
+		if err := app.confirm(ctx, "Send %d shards to these stores, and start a new history for them?", len(joinedShards)); err != nil {
+			return nil, err
+		}
+		openEpochs(ctx, app, client, joinedShards)
 	}
-	openEpochs(ctx, app, client, convertAll(transfers, shardTransfer.GetShard))
 
 	results := make([]copyResult[*tessalyv1.ShardRecovery], len(transfers))
 	var sends errgroup.Group
@@ -117,35 +127,46 @@ func compareOffers(left, right *vaultv1.WaitingShard) int {
 }
 
 // planTransfers returns the waiting shards in ascending order. A copy that does not answer is reported and left out.
-func planTransfers(ctx context.Context, app *application, client *vaultClient) (transfers []shardTransfer, unreachableStores map[uint32]string, err error) {
+func planTransfers(ctx context.Context, app *application, client *vaultClient, printWarning func(text string),
+) (transfers []shardTransfer, unreachableStores map[uint32]string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, app.timeout)
 	defer cancel()
 	newest, unreachableStores := map[uint32]shardTransfer{}, map[uint32]string{}
+	offers := map[uint32]map[string]*vaultv1.WaitingShard{}
 	var failure error
 	for index, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
 		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, new(vaultv1.ListWaitingShardsRequest))
 	}) {
 		if failure = cmp.Or(failure, result.err); result.err != nil {
-			app.printProgress("warning: %v", result.err)
+			printWarning(result.err.Error())
 		}
 		for _, problem := range result.value.GetProblems() {
-			app.printProgress("warning: vault copy %s: %s", result.copyName, problem)
+			printWarning(fmt.Sprintf("vault copy %s: %s", result.copyName, problem))
 		}
 		maps.Copy(unreachableStores, result.value.GetUnreachableStores())
 		for _, waiting := range result.value.GetShards() {
+			if offers[waiting.Shard] == nil {
+				offers[waiting.Shard] = map[string]*vaultv1.WaitingShard{}
+			}
+			offers[waiting.Shard][result.copyName] = waiting
 			sender := &vaultClient{role: client.role, copies: client.copies[index : index+1]}
 			switch best := newest[waiting.Shard]; {
 			case best.WaitingShard == nil || compareOffers(waiting, best.WaitingShard) > 0:
-				newest[waiting.Shard] = shardTransfer{waiting, []*vaultClient{sender}}
+				newest[waiting.Shard] = shardTransfer{WaitingShard: waiting, senders: []*vaultClient{sender}}
 			case compareOffers(waiting, best.WaitingShard) == 0:
-				newest[waiting.Shard] = shardTransfer{best.WaitingShard, append(best.senders, sender)}
+				newest[waiting.Shard] = shardTransfer{WaitingShard: best.WaitingShard, senders: append(best.senders, sender)}
 			}
 		}
 	}
 	if len(newest) == 0 {
 		return nil, nil, cmp.Or(failure, buildUnreachableSeedError(unreachableStores), errors.New("no store that the vault can reach waits for a shard; a live operator starts a recovery with 'tessaly recovery rebuild' or 'force'"))
 	}
-	return slices.SortedFunc(maps.Values(newest), func(left, right shardTransfer) int { return cmp.Compare(left.Shard, right.Shard) }), unreachableStores, nil
+	for _, shard := range slices.Sorted(maps.Keys(newest)) {
+		transfer := newest[shard]
+		transfer.laterRuns = listLaterRuns(transfer.WaitingShard, offers[shard])
+		transfers = append(transfers, transfer)
+	}
+	return transfers, unreachableStores, nil
 }
 
 // buildUnreachableSeedError returns nil if unreachableStores, which is keyed by shard, is empty.
@@ -204,7 +225,10 @@ func (t shardTransfer) sendFromAnyCopy(ctx context.Context, request *vaultv1.Sen
 
 // send describes the shard after an error too.
 func (t shardTransfer) send(ctx context.Context, allowsUncheckedImage bool, failedCopies *sync.Map) (*tessalyv1.ShardRecovery, error) {
-	result := t.sendFromAnyCopy(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store, AllowUncheckedImage: allowsUncheckedImage}, failedCopies)
+	result := copyResult[*vaultv1.SendShardResponse]{err: t.checkJoined()}
+	if result.err == nil {
+		result = t.sendFromAnyCopy(ctx, &vaultv1.SendShardRequest{Shard: t.Shard, Epoch: t.Epoch, Store: t.Store, AllowUncheckedImage: allowsUncheckedImage}, failedCopies)
+	}
 	described := &tessalyv1.ShardRecovery{
 		Shard: t.Shard, Epoch: t.Epoch, StartedBy: t.StartedBy, State: tessalyv1.RecoveryState_RECOVERY_STATE_FORMING, Problem: formatError(result.err),
 		Source: result.value.GetSource(), MissingSince: result.value.GetMissingSince(), MissingUntil: result.value.GetMissingUntil(),

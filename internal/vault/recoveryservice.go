@@ -21,6 +21,7 @@ import (
 	"github.com/tessaly/registry/internal/transport"
 	"github.com/tessaly/registry/internal/vault/history"
 	"github.com/tessaly/registry/internal/vault/ingest"
+	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
 // recoveryService sends archived state to the stores of a recovery. recovery.proto states the contract of each method.
@@ -93,6 +94,8 @@ func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.St
 	var errs []error
 	for _, pending := range listed.GetImports() {
 		if shard, err := r.server.archive.GetShard(pending.GetShard()); err == nil {
+			// The extents are read first, so one that gets its base meanwhile is in newest.
+			unbased := shard.ListUnbasedExtents()
 			newest := findNewestInterval(shard)
 			stateEpoch, err := readStateEpoch(ctx, shard, newest.LastSequence)
 			if err != nil {
@@ -102,10 +105,21 @@ func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.St
 			waiting = append(waiting, &vaultv1.WaitingShard{
 				Shard: pending.GetShard(), Epoch: pending.GetEpoch(), Store: store.Name, StartedBy: pending.GetStartedBy(),
 				Sequence: newest.LastSequence, CommitTime: convertTime(newest.LastTime), StateEpoch: stateEpoch,
+				UnbasedRuns: describeUnbasedRuns(unbased, newest.LastSequence),
 			})
 		}
 	}
 	return waiting, errors.Join(errs...)
+}
+
+// describeUnbasedRuns omits the extents that have no entry after sequence.
+func describeUnbasedRuns(extents []*vaultpb.Extent, sequence uint64) (runs []*vaultv1.UnbasedRun) {
+	for _, extent := range extents {
+		if after, last := extent.GetAfter().GetSequence(), extent.GetLast(); last.GetSequence() > max(after, sequence) {
+			runs = append(runs, &vaultv1.UnbasedRun{AfterSequence: after, LastSequence: last.GetSequence(), LastTime: convertTime(last.GetCommitTime())})
+		}
+	}
+	return runs
 }
 
 // readStateEpoch returns the epoch of a restorable sequence, or of sequence zero.

@@ -131,7 +131,9 @@ type WaitingShard struct {
 	Sequence   uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	CommitTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The epoch of that state. Absent from an earlier release.
-	StateEpoch    *uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
+	StateEpoch *uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
+	// The copy's entries after that state, oldest first. A gap precedes each run.
+	UnbasedRuns   []*UnbasedRun `protobuf:"bytes,8,rep,name=unbased_runs,json=unbasedRuns,proto3" json:"unbased_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,74 @@ func (x *WaitingShard) GetStateEpoch() uint64 {
 	return 0
 }
 
+func (x *WaitingShard) GetUnbasedRuns() []*UnbasedRun {
+	if x != nil {
+		return x.UnbasedRuns
+	}
+	return nil
+}
+
+// UnbasedRun is the archived entries in (after_sequence, last_sequence], for which a copy has no earlier state.
+type UnbasedRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastTime      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnbasedRun) Reset() {
+	*x = UnbasedRun{}
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnbasedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnbasedRun) ProtoMessage() {}
+
+func (x *UnbasedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnbasedRun.ProtoReflect.Descriptor instead.
+func (*UnbasedRun) Descriptor() ([]byte, []int) {
+	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnbasedRun) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *UnbasedRun) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *UnbasedRun) GetLastTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastTime
+	}
+	return nil
+}
+
 type SendShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in WaitingShard.
@@ -230,7 +300,7 @@ type SendShardRequest struct {
 
 func (x *SendShardRequest) Reset() {
 	*x = SendShardRequest{}
-	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +312,7 @@ func (x *SendShardRequest) String() string {
 func (*SendShardRequest) ProtoMessage() {}
 
 func (x *SendShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +325,7 @@ func (x *SendShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendShardRequest.ProtoReflect.Descriptor instead.
 func (*SendShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SendShardRequest) GetShard() uint32 {
@@ -298,7 +368,7 @@ type SendShardResponse struct {
 
 func (x *SendShardResponse) Reset() {
 	*x = SendShardResponse{}
-	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +380,7 @@ func (x *SendShardResponse) String() string {
 func (*SendShardResponse) ProtoMessage() {}
 
 func (x *SendShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_tessaly_vault_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +393,7 @@ func (x *SendShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendShardResponse.ProtoReflect.Descriptor instead.
 func (*SendShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SendShardResponse) GetSource() string {
@@ -359,7 +429,7 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"\x12unreachable_stores\x18\x03 \x03(\v2B.tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntryR\x11unreachableStores\x1aD\n" +
 	"\x16UnreachableStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x02\n" +
 	"\fWaitingShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -370,8 +440,14 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"\vcommit_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12$\n" +
 	"\vstate_epoch\x18\a \x01(\x04H\x00R\n" +
-	"stateEpoch\x88\x01\x01B\x0e\n" +
-	"\f_state_epoch\"\x88\x01\n" +
+	"stateEpoch\x88\x01\x01\x12?\n" +
+	"\funbased_runs\x18\b \x03(\v2\x1c.tessaly.vault.v1.UnbasedRunR\vunbasedRunsB\x0e\n" +
+	"\f_state_epoch\"\x91\x01\n" +
+	"\n" +
+	"UnbasedRun\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x127\n" +
+	"\tlast_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\"\x88\x01\n" +
 	"\x10SendShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -397,31 +473,34 @@ func file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_tessaly_vault_v1_recovery_proto_rawDescData
 }
 
-var file_api_tessaly_vault_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_tessaly_vault_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_tessaly_vault_v1_recovery_proto_goTypes = []any{
 	(*ListWaitingShardsRequest)(nil),  // 0: tessaly.vault.v1.ListWaitingShardsRequest
 	(*ListWaitingShardsResponse)(nil), // 1: tessaly.vault.v1.ListWaitingShardsResponse
 	(*WaitingShard)(nil),              // 2: tessaly.vault.v1.WaitingShard
-	(*SendShardRequest)(nil),          // 3: tessaly.vault.v1.SendShardRequest
-	(*SendShardResponse)(nil),         // 4: tessaly.vault.v1.SendShardResponse
-	nil,                               // 5: tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
-	(*timestamppb.Timestamp)(nil),     // 6: google.protobuf.Timestamp
+	(*UnbasedRun)(nil),                // 3: tessaly.vault.v1.UnbasedRun
+	(*SendShardRequest)(nil),          // 4: tessaly.vault.v1.SendShardRequest
+	(*SendShardResponse)(nil),         // 5: tessaly.vault.v1.SendShardResponse
+	nil,                               // 6: tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
+	(*timestamppb.Timestamp)(nil),     // 7: google.protobuf.Timestamp
 }
 var file_api_tessaly_vault_v1_recovery_proto_depIdxs = []int32{
 	2, // 0: tessaly.vault.v1.ListWaitingShardsResponse.shards:type_name -> tessaly.vault.v1.WaitingShard
-	5, // 1: tessaly.vault.v1.ListWaitingShardsResponse.unreachable_stores:type_name -> tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
-	6, // 2: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
-	6, // 3: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
-	6, // 4: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
-	0, // 5: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
-	3, // 6: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
-	1, // 7: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
-	4, // 8: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 1: tessaly.vault.v1.ListWaitingShardsResponse.unreachable_stores:type_name -> tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
+	7, // 2: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
+	3, // 3: tessaly.vault.v1.WaitingShard.unbased_runs:type_name -> tessaly.vault.v1.UnbasedRun
+	7, // 4: tessaly.vault.v1.UnbasedRun.last_time:type_name -> google.protobuf.Timestamp
+	7, // 5: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
+	7, // 6: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
+	0, // 7: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
+	4, // 8: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
+	1, // 9: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
+	5, // 10: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_recovery_proto_init() }
@@ -436,7 +515,7 @@ func file_api_tessaly_vault_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tessaly_vault_v1_recovery_proto_rawDesc), len(file_api_tessaly_vault_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/pki"
+)
+
+// mockRecoveryCopy answers each listing with the next of offers, and then repeats the last.
+type mockRecoveryCopy struct {
+	vaultv1.UnimplementedRecoveryServiceServer
+	mutex         sync.Mutex
+	offers        []*vaultv1.WaitingShard
+	listed        *vaultv1.WaitingShard
+	sentSequences []uint64
+}
+
+func (c *mockRecoveryCopy) ListWaitingShards(context.Context, *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.offers) > 0 {
+		c.listed, c.offers = c.offers[0], c.offers[1:]
+	}
+	return &vaultv1.ListWaitingShardsResponse{Shards: []*vaultv1.WaitingShard{c.listed}}, nil
+}
+
+func (c *mockRecoveryCopy) SendShard(context.Context, *vaultv1.SendShardRequest) (*vaultv1.SendShardResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sentSequences = append(c.sentSequences, c.listed.GetSequence())
+	return new(vaultv1.SendShardResponse), nil
+}
+
+func connectRecoveryCopies(t *testing.T, copies ...*mockRecoveryCopy) *vaultClient {
+	vault := &vaultClient{role: pki.RoleVaultOperator}
+	for index, mock := range copies {
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		vaultv1.RegisterRecoveryServiceServer(server, mock)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		connection, err := grpc.NewClient("passthrough:///copy", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		require.NoError(t, err)
+		vault.copies = append(vault.copies, &vaultCopy{name: string(rune('a' + index)), connections: []*grpc.ClientConn{connection}})
+	}
+	t.Cleanup(func() { require.NoError(t, vault.Close()) })
+	return vault
+}
+
+func TestApprovalSendsNoStateThatAnotherCopyCanContinue(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		sequences      []uint64
+		expectedSent   []uint64
+		expectedOutput string
+	}{
+		"the copies join":          {[]uint64{20, 22, 24, 26, 28, 30}, []uint64{30}, "waiting for the copies"},
+		"the copies are separated": {[]uint64{20}, nil, "waiting for the copies"},
+		"no copy has the gap":      {[]uint64{19}, []uint64{19}, "copy b also has entries"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Log(name)
+			based := &mockRecoveryCopy{offers: convertAll(test.sequences, func(sequence uint64) *vaultv1.WaitingShard { return &vaultv1.WaitingShard{Sequence: sequence} })}
+			unbased := &mockRecoveryCopy{listed: &vaultv1.WaitingShard{Sequence: 10, UnbasedRuns: []*vaultv1.UnbasedRun{{AfterSequence: 20, LastSequence: 30}}}}
+			var output strings.Builder
+			app := &application{timeout: time.Second, stdout: io.Discard, stderr: &output, assumeYes: true}
+			err := runRecoveryApprove(t.Context(), app, connectRecoveryCopies(t, based, unbased), false)
+			if test.expectedSent != nil {
+				require.NoError(t, err)
+			} else {
+				require.Equal(t, exitUnavailable, getExitCode(err), "error=%v", err)
+			}
+			require.Equal(t, test.expectedSent, based.sentSequences)
+			require.Empty(t, unbased.sentSequences)
+			require.Contains(t, output.String(), test.expectedOutput)
+		})
+	}
+}
