@@ -109,3 +109,10 @@ func (s *Shard) ReadWholeIndex(ctx context.Context) error {
 	}
 	return nil
 }
+
+// VerifyWithPauses is Archive.Verify for one shard, and calls pause between its steps.
+func (s *Shard) VerifyWithPauses(ctx context.Context, pause func()) (Verification, error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	return s.verifyWholeHistory(ctx, pause)
+}

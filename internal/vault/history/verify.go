@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"github.com/tessaly/registry/internal/vault/vaultpb"
 )
 
-// maxManifestsPerStep bounds one VerifyNext, during which the shard's backfills wait.
+// maxManifestsPerStep bounds one step of a verification, during which the shard's backfills wait.
 const maxManifestsPerStep = 256
 
 const probeInterval = 3 * time.Second
@@ -56,7 +57,8 @@ func (a *Archive) Verify(ctx context.Context) ([]Verification, error) {
 		if stopProbes(); err != nil {
 			return Verification{}, err
 		}
-		return shard.verify(ctx)
+		// A goroutine that the release of the mutex has woken gets its turn.
+		return shard.verifyWholeHistory(ctx, runtime.Gosched)
 	})
 }
 
@@ -155,33 +157,6 @@ func (v *verifier) startProbes(ctx context.Context) (stop func()) {
 		}
 	}()
 	return stop
-}
-
-// verify requires maintenanceMutex.
-func (v *verifier) verify(ctx context.Context) (Verification, error) {
-	state, last := v.chain.getCommitted()
-	repairedCount, err := v.deleteForgedRecords(ctx)
-	if err != nil {
-		return Verification{}, err
-	}
-	audit := v.newRepairingAuditor(ctx, state, &repairedCount)
-	now, _ := v.chain.guard.Observe()
-	locks, selectAll := audit.checkLocks(ctx, now, v.chain), func(*intervalFile) bool { return true }
-	result, err := audit.verifyChain(ctx, last)
-	if result.RepairedIndexRecords = repairedCount; err == nil && len(audit.damage) > 0 {
-		err = v.recordDamage(ctx, audit)
-	}
-	if err == nil {
-		stopProbes := v.startProbes(ctx)
-		repairedCount, err = v.verifyFiles(ctx, selectAll)
-		stopProbes()
-		result.RepairedIndexRecords += repairedCount
-	}
-	if err == nil {
-		err = locks.checkFiles(ctx, v.segments.listFiles(), selectAll)
-	}
-	result.UnlockedObjectCount = locks.unlockedCount.Load()
-	return result, err
 }
 
 // VerifyNext continues a rotating verification of the finalized history by fraction of its manifests, and repairs like
