@@ -12,6 +12,9 @@ const (
 	targetBatchLatency = time.Second
 	// firstBatchAttemptTimeout replaces firstAttemptTimeout, since a repeat of a slow batch would add to its load.
 	firstBatchAttemptTimeout = 5 * time.Second
+	// minBatchWatchDelay outlasts the usual batch at a saturated gateway, which may answer a health check late. An abandoned attempt has
+	// an unknown outcome. Revocations do not wait for that.
+	minBatchWatchDelay = 2 * time.Second
 	// A gateway receives and decodes each batch that it refuses, so the delay before the next attempt grows between these.
 	minBatchRefusalDelay, maxBatchRefusalDelay = 250 * time.Millisecond, 2 * time.Second
 )
@@ -57,11 +60,19 @@ func (c *Client) runBatch(ctx context.Context, turn batchTurn, isRevocation bool
 		refusalDelay = min(2*refusalDelay, maxBatchRefusalDelay)
 		return computeRemainingTime(ctx, turn.timeout)-delay >= minAttemptTime && sleepWithJitter(ctx, delay)
 	}}
+	if !isRevocation {
+		policy.minWatchDelay = minBatchWatchDelay
+	}
 	failure := c.runWithPolicy(ctx, policy, func(ctx context.Context, connection *attempt) error {
 		if isRevocation {
 			connection.useRevocationConnection()
 		}
-		return send(ctx, connection)
+		err := send(ctx, connection)
+		if err != nil && connection.mayHaveArrived() && convertError(err).Reason == ReasonUnavailable {
+			// Only a further attempt can settle this one.
+			minAttemptTime = 0
+		}
+		return err
 	})
 	if failure == nil || failure.isRetryable() {
 		turn.share.RecordLatency()

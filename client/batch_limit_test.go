@@ -62,6 +62,22 @@ func TestExcessBatchesFailUnsentInsteadOfTimingOut(t *testing.T) {
 	})
 }
 
+func TestBatchWithAnUnknownAttemptIsRepeatedUntilItsTimeout(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		startTime, operations := time.Now(), buildLargeBatch()
+		cluster.setHandler(func(_ context.Context, callIndex int, _ proto.Message) (proto.Message, error) {
+			if callIndex == 0 {
+				return nil, errUnavailable
+			} else if time.Since(startTime) < batchTimeout*6/10 {
+				return nil, errOverloaded
+			}
+			return &tessalyv1.BatchWriteResponse{Results: slices.Repeat([]*tessalyv1.WriteResult{committed}, len(operations))}, nil
+		})
+		_, err := cluster.openClient(t, setBatchTimeout).WriteBatch(t.Context(), operations)
+		require.NoError(t, err)
+	})
+}
+
 func TestRefusedBatchIsRepeatedSeldomAndStaysRejected(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
 		cluster.setHandler(func(context.Context, int, proto.Message) (proto.Message, error) {

@@ -54,6 +54,8 @@ func (a *attempt) mayHaveArrived() bool { return a.peer.Addr != nil || a.isSentO
 type retryPolicy struct {
 	// timeout covers all attempts, and attemptTimeout the first.
 	timeout, attemptTimeout time.Duration
+	// minWatchDelay is how long an attempt runs at least before a health check can end it.
+	minWatchDelay time.Duration
 	// waitAfterRefusal reports whether a request that was refused as overloaded may be sent again.
 	waitAfterRefusal func(ctx context.Context, isRevocation bool) bool
 }
@@ -86,7 +88,7 @@ func (c *Client) runWithPolicy(ctx context.Context, policy retryPolicy, send fun
 		// If every gateway seems silent, they or this process are busy, and further attempts would add load.
 		watchDelay := attemptTimeout
 		if attemptCount < len(c.routing.Load().gateways) {
-			watchDelay = computeWatchDelay(abandonedCount)
+			watchDelay = max(computeWatchDelay(abandonedCount), policy.minWatchDelay)
 		}
 		isRevocation := false
 		mayHaveArrived, err := g.runAttempt(ctx, attemptTimeout, watchDelay, func(ctx context.Context, connection *attempt) error {

@@ -33,7 +33,28 @@ A refusal comes after a wait, and not on arrival. A caller that repeats at once 
 takes its turn before it generates the batch's tokens.
 
 The limit of the apply queue lets each shard keep one proposal of each priority in flight. So no flood of one priority starves another, and
-a leader is woken by its own applier. A leader that has held a priority for 2 s counts as [blocked](blocked-leaders.md).
+a leader is woken by its own applier. A leader that holds requests back counts as [blocked](blocked-leaders.md) once its applier has
+made no progress for 2 s.
+
+## Callers that do not back off
+
+The first version took its turn after the request was decoded. That sufficed for the Go client only. With 200 callers that repeat at once:
+
+| Interface | Version | Operations/s (with 4 callers) | Refusals/s | Unknown | New terms |
+|---|---|---|---|---|---|
+| gRPC | Before | 118,000 (236,000) | 2,280 | 114 | 4 |
+| | Turn after the decoding | 176,000 | 1,800 | 9 | 6 |
+| | Turn before it | 161,000 (184,000) | 195 | 0 | 0 |
+| JSON | Before | 0 (121,000) | 190 | 271 | 4 |
+| | Turn before the decoding, three runs | 85,000 to 137,000 (109,000) | 200 | 0 | 3 to 6 |
+| | Also a third of the cores each for decoding and encoding, and paced reading; six runs | 70,000 to 127,000 (92,000) | 70 to 220 | 0 | 0 |
+
+Decoded batches had filled the memory budget, whose refusals are immediate. The turn now precedes the decoding, with a cost that is estimated from the first operation.
+An exact count was tried first, and dropped because it scans every refused body. A dozen admitted JSON batches still delayed heartbeats, since each computes for several time slices.
+Reading 512 KiB of bodies per core and [round](bug-write-flood-causes-elections.md), as in the fastest three of the six runs, made refusals take 2 s at the median and up to 6.7 s. With 4 MiB they take 0.8 s.
+
+With 60 Go clients of one batch each, 20 of 152 outcomes were unknown: a late health check had ended the attempt, and the later ones were refused. Health checks now
+start after 2 s, and a batch with an unknown attempt is repeated until its timeout. None of 181 was unknown then.
 
 ## Measurements
 

@@ -14,6 +14,8 @@ apply queue was full, but that queue holds 256 MiB, and a shard stops proposing 
 record starts with the commit of the term's first entry. If it is 300 ms old for five ticks of the host, the leader hands over. That covers an unapplied
 inherited log, both full queues, and an evaluation that hangs in a read, without naming any of them. It replaced the balancer's rule.
 
+A shard whose unapplied entries are at their limit counts as serving until its applier has made no progress for 2 s, because [a flood](bug-write-flood-causes-elections.md) reaches that limit too.
+
 **Do not count what another leader would suffer too.** Waits for a quorum or for a gateway's lease leave the record current. Starting the record at the
 election would have moved the leadership for ever in a cluster whose links or disks are all slow.
 

@@ -31,4 +31,4 @@ On four quiet cores the term changed in 9 of 10 runs, each time once and by a ha
 With the race detector, 9 of 10 runs had an election without a handover, because the heartbeats stopped for longer than the timeout.
 
 **Failed attempt.** Large messages of write streams waited in the pacer of checks. The term still changed in 5 of 5 runs, and in 3 of 5 with the race detector. More writes committed, but the gateway no longer refused any,
-which would leave the backlog of other clients than Go's to time out with unknown outcomes. It was not kept. A separate gateway process avoids the problem.
+which would leave the backlog of other clients than Go's to time out with unknown outcomes. It was not kept. [A later fix](bug-write-flood-causes-elections.md) paces the input in larger rounds.

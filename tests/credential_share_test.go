@@ -82,5 +82,6 @@ func TestWriteFloodCausesNoElection(t *testing.T) {
 	stopFlood()
 	f.callers.Wait()
 	actual := c.getReplica("b1", ledgerAccount).GetTerm()
+	// The race detector or a busy machine alone can delay a heartbeat by the election timeout.
 	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, actual, "the term has changed") })
 }

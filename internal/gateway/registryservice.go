@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/gateway/write"
 )
@@ -11,6 +13,16 @@ import (
 type registryService struct {
 	tessalyv1.UnimplementedRegistryServiceServer
 	gateway *Gateway
+}
+
+// BeginProtobufBatch is write.Writer.BeginBatch for a gRPC call.
+func (g *Gateway) BeginProtobufBatch(ctx context.Context) (context.Context, func(proto.Message, []byte) error) {
+	return g.writer.BeginBatch(ctx, write.ProtobufEncoding)
+}
+
+// BeginJSONBatch is write.Writer.BeginBatch for a call of the JSON API.
+func (g *Gateway) BeginJSONBatch(ctx context.Context) (context.Context, func(proto.Message, []byte) error) {
+	return g.writer.BeginBatch(ctx, write.JSONEncoding)
 }
 
 func (s registryService) beginWrite(ctx context.Context) (*write.Request, error) {

@@ -34,7 +34,7 @@ func (n *node) newAdapterServices() *adapter.Services {
 	if n.gateway != nil {
 		services.Check, services.Registry, services.Restore = n.gateway.GetServices()
 		services.NewConnectionChecker = func(ctx context.Context) adapter.ConnectionChecker { return n.gateway.NewConnectionChecker(ctx) }
-		services.Authenticate = n.gateway.Authenticate
+		services.Authenticate, services.BeginBatch = n.gateway.Authenticate, n.gateway.BeginJSONBatch
 		services.Workloads = n.gateway.GetWorkloadService()
 	}
 	return services

@@ -194,6 +194,7 @@ func (n *node) newPublicServer() *grpcserver.Server {
 	tessalyv1.RegisterClusterServiceServer(server, &clusterService{node: n})
 	tessalyv1.RegisterRecoveryServiceServer(server, n.recovery.GetOperatorService())
 	if n.gateway != nil {
+		server.BeginBatch = n.gateway.BeginProtobufBatch
 		n.gateway.RegisterServices(server)
 	}
 	n.newAdapterServices().RegisterGRPC(server)

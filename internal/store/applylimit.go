@@ -19,8 +19,8 @@ const (
 	writeBacklogBytes = maxApplyQueueBytes / 2
 	// From maxBatchBacklogBytes on, a store proposes no batch. The entries of the shards that it follows can cause that.
 	maxBatchBacklogBytes = maxApplyQueueBytes * 5 / 8
-	// maxHoldDuration is the time for which a leader may hold a priority without a break, and not count as blocked.
-	maxHoldDuration = 2 * time.Second
+	// maxApplyPause outlasts the write stalls of Pebble, which a flood causes.
+	maxApplyPause = 2 * time.Second
 )
 
 // applyLimit decides which priorities a leader holds back for the applier. It is not safe for concurrent use.
@@ -28,8 +28,12 @@ type applyLimit struct {
 	// proposedSequences has the end of the last proposal with a job of each priority.
 	proposedSequences [priorityCount]uint64
 	isHeld            [priorityCount]bool
-	// holdTimes has the start of each hold.
-	holdTimes [priorityCount]time.Duration
+	// lastBacklog is the argument of the last update.
+	lastBacklog applyBacklog
+	// progressTime is when the shard last applied an entry, or had none to apply.
+	progressTime time.Duration
+	// openTime is when the store last took batches.
+	openTime time.Duration
 }
 
 // applyBacklog is the state of the appliers.
@@ -38,19 +42,24 @@ type applyBacklog struct {
 	storeBytes      int64
 	shardBytes      int
 	appliedSequence uint64
+	// isFull is set if the shard takes no write at all.
+	isFull bool
 }
 
-// update sets isHeld, and reports whether a hold has lasted for maxHoldDuration.
+// update sets isHeld, and reports whether requests would wait for an applier that has stalled. One that is only slower than
+// a flood has not, and would be as slow under any leader.
 func (a *applyLimit) update(now time.Duration, backlog applyBacklog) (isStalled bool) {
-	for _, priority := range [...]Priority{PriorityRevocationBatch, PriorityWrite, PriorityBatch} {
-		isHeld := a.mustHold(priority, backlog)
-		if !isHeld || !a.isHeld[priority] {
-			a.holdTimes[priority] = now
-		}
-		a.isHeld[priority] = isHeld
-		isStalled = isStalled || now-a.holdTimes[priority] >= maxHoldDuration
+	if a.lastBacklog.shardBytes == 0 || backlog.appliedSequence != a.lastBacklog.appliedSequence {
+		a.progressTime = now
 	}
-	return isStalled
+	if min(backlog.storeBytes, a.lastBacklog.storeBytes) < maxBatchBacklogBytes {
+		a.openTime = now
+	}
+	a.lastBacklog = backlog
+	for _, priority := range [...]Priority{PriorityRevocationBatch, PriorityWrite, PriorityBatch} {
+		a.isHeld[priority] = a.mustHold(priority, backlog)
+	}
+	return (backlog.isFull || a.isHeld != [priorityCount]bool{}) && now-min(a.progressTime, a.openTime) >= maxApplyPause
 }
 
 func (a *applyLimit) mustHold(priority Priority, backlog applyBacklog) bool {
@@ -70,6 +79,7 @@ func computeBatchBacklogBytes() int64 {
 // updateHolds reports whether the applier has stalled the leader. It requires l.mutex.
 func (l *leader) updateHolds() (isStalled bool) {
 	backlog := applyBacklog{storeBytes: l.replica.store.unappliedBytes.Load(), shardBytes: l.overlay.ByteCount(), appliedSequence: l.appliedSequence}
+	backlog.isFull = backlog.shardBytes >= maxInFlightBytes[PriorityWrite]
 	isStalled = l.applyLimit.update(l.options.Clock.Monotonic(), backlog)
 	if l.queue.isHeld = l.applyLimit.isHeld; l.queue.isHeld != [priorityCount]bool{} {
 		wakeup.Signal(l.replica.applier.urgent)

@@ -56,13 +56,26 @@ func TestApplyLimitHoldsBatchesBeforeSingleWritesAndNeverARevocation(t *testing.
 		{storeBytes: maxApplyQueueBytes, appliedSequence: proposedSequence}: batches,
 	} {
 		var limit applyLimit
+		backlog.shardBytes = max(backlog.shardBytes, 1)
 		for priority := range priorityCount {
 			limit.proposedSequences[priority] = proposedSequence
 		}
 		require.False(t, limit.update(time.Hour, backlog))
 		require.Equal(t, expected, limit.isHeld, "%+v", backlog)
-		require.Equal(t, expected != [priorityCount]bool{}, limit.update(time.Hour+maxHoldDuration, backlog), "%+v", backlog)
+		require.Equal(t, expected != [priorityCount]bool{}, limit.update(time.Hour+maxApplyPause, backlog), "%+v", backlog)
 	}
+}
+
+func TestFloodThatFillsAShardIsNoStallWhileTheApplierAdvances(t *testing.T) {
+	var limit applyLimit
+	backlog, now := applyBacklog{shardBytes: maxInFlightBytes[PriorityWrite], isFull: true}, time.Hour
+	for range 10 {
+		backlog.appliedSequence++
+		require.False(t, limit.update(now, backlog))
+		now += maxApplyPause - 1
+		require.False(t, limit.update(now, backlog))
+	}
+	require.True(t, limit.update(now+1, backlog))
 }
 
 func TestLaterPartOfABatchPrecedesNewerBatchesButNoSingleWrite(t *testing.T) {

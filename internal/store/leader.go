@@ -193,7 +193,7 @@ func (l *leader) discardAppliedEntries() {
 		l.overlay.RemoveApplied(sequence)
 		l.appliedSequence = sequence
 	}
-	if !l.updateHolds() && l.overlay.ByteCount() < maxInFlightBytes[PriorityWrite] && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
+	if !l.updateHolds() && !l.replica.applier.isEnqueueBlocked.Load() && l.ctx.Err() == nil {
 		l.replica.recordServingTime()
 	}
 }

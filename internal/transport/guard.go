@@ -66,6 +66,8 @@ type Guard struct {
 	RecognizeCaller func(context.Context) bool
 	// Authenticate returns the error that refuses a caller, or nil.
 	Authenticate func(context.Context) error
+	// BeginBatch, unless nil, returns the context and the codec.Limited.Admit of a batch or an import.
+	BeginBatch func(context.Context) (context.Context, func(proto.Message, []byte) error)
 }
 
 // receiveFunc decodes a call's next request into its argument.
@@ -77,13 +79,18 @@ func (g Guard) RegisterService(description *grpc.ServiceDesc, implementation any
 	guarded.Methods, guarded.Streams = slices.Clone(guarded.Methods), slices.Clone(guarded.Streams)
 	for index, method := range description.Methods {
 		maxSize := getMaxRequestBytes(guarded.ServiceName, method.MethodName)
+		isBatch := g.BeginBatch != nil && maxSize == maxPublicRequestBytes
 		guarded.Methods[index].Handler = func(service any, ctx context.Context, receive receiveFunc, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			g.recognizeConnection(ctx)
 			isAnonymous, err := g.admitCall(ctx, guarded.ServiceName, maxAnonymousRequestBytes)
 			if err != nil {
 				return nil, err
 			}
-			if receive = limitOnlyMessage(receive, maxSize, connlimit.GetCharge(ctx)); isAnonymous {
+			var admit func(proto.Message, []byte) error
+			if isBatch {
+				ctx, admit = g.BeginBatch(ctx)
+			}
+			if receive = limitOnlyMessage(receive, maxSize, connlimit.GetCharge(ctx), admit); isAnonymous {
 				receive = limitWait(receive)
 			}
 			return method.Handler(service, ctx, receive, interceptor)
@@ -161,7 +168,7 @@ type limitedReceiver struct {
 var limitedReceiverPool sync.Pool
 
 // limitOnlyMessage returns a function that may be called once, and adds the decoded message to charge, which may be nil.
-func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge) receiveFunc {
+func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge, admit func(proto.Message, []byte) error) receiveFunc {
 	r, isPooled := limitedReceiverPool.Get().(*limitedReceiver)
 	if !isPooled {
 		created := new(limitedReceiver)
@@ -172,7 +179,7 @@ func limitOnlyMessage(source receiveFunc, maxSize int, charge *connlimit.Charge)
 			return err
 		}
 	}
-	if r.source, r.limited.MaxSize = source, maxSize; charge != nil {
+	if r.source, r.limited.MaxSize, r.limited.Admit = source, maxSize, admit; charge != nil {
 		r.limited.Charge = charge
 	}
 	return r.receiveAndRelease

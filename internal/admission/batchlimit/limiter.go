@@ -164,6 +164,23 @@ func (l *Limiter) removeIfIdle(checked *owner) {
 	}
 }
 
+// CorrectCost replaces an estimated cost. It returns false if the batch does not count, because it is small or has expired.
+func (s *Share) CorrectCost(cost int) bool {
+	if s == nil || cost < MinCost {
+		return false
+	}
+	l := s.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.expiry == nil {
+		return false
+	}
+	increase := cost - s.cost
+	s.cost, s.startCost, l.runningCost, s.owner.runningCost = cost, s.startCost+increase, l.runningCost+increase, s.owner.runningCost+increase
+	l.admitWaiters()
+	return true
+}
+
 // RecordLatency adapts the limit to the time that the batch has taken. It precedes Release, unless the batch was rejected early.
 func (s *Share) RecordLatency() {
 	if s == nil {

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -34,6 +35,8 @@ type Services struct {
 	Workloads *workload.Service
 	// Authenticate returns the caller's principal.
 	Authenticate func(context.Context) (*nodepb.Principal, error)
+	// BeginBatch is as in transport.Guard, for any call of the JSON API.
+	BeginBatch func(context.Context) (context.Context, func(proto.Message, []byte) error)
 	// RecognizeCaller is as in transport.Guard. It is required on a connlimit.Listener.
 	RecognizeCaller func(context.Context) bool
 	// AdmitCaller is transport.Guard.Authenticate. It requires RecognizeCaller. Nil admits every caller.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -329,36 +330,74 @@ func TestLargeBodyLimits(t *testing.T) {
 	}
 }
 
-func TestConcurrentLargeBodiesShareABudget(t *testing.T) {
-	server := &http.Server{}
-	require.NoError(t, (&mockGateway{callerScopes: []string{"tessaly:write"}}).buildServices().RegisterHTTP(server, http.NewServeMux()))
-	sendBatch := func(body io.Reader) int {
+// blockingRegistry holds each batch with a request ID until released is closed.
+type blockingRegistry struct {
+	tessalyv1.UnimplementedRegistryServiceServer
+	entered, released chan struct{}
+}
+
+func (r blockingRegistry) BatchWrite(_ context.Context, request *tessalyv1.BatchWriteRequest) (*tessalyv1.BatchWriteResponse, error) {
+	if strings.HasSuffix(request.GetRequestId(), "held") {
+		r.entered <- struct{}{}
+		<-r.released
+	}
+	return new(tessalyv1.BatchWriteResponse), nil
+}
+
+// buildBatchSender returns a function that posts a batch on a new connection, and returns the status.
+func buildBatchSender(t *testing.T, configure func(*Services)) func(body io.Reader) int {
+	server, services := &http.Server{}, (&mockGateway{callerScopes: []string{"tessaly:write"}}).buildServices()
+	configure(services)
+	require.NoError(t, services.RegisterHTTP(server, http.NewServeMux()))
+	return func(body io.Reader) int {
 		recorder := httptest.NewRecorder()
 		ctx := server.ConnContext(t.Context(), mockConnection{})
 		server.Handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "https://gateway/v1/batch", body))
 		return recorder.Code
 	}
-	// Each unfinished upload reserves a little less than a quarter of the budget.
+}
+
+func TestConcurrentLargeBodiesShareABudget(t *testing.T) {
+	blocking := blockingRegistry{entered: make(chan struct{}), released: make(chan struct{})}
+	sendBatch := buildBatchSender(t, func(services *Services) { services.Registry = blocking })
+	// Each decoded body reserves a little less than a quarter of the budget.
 	upload := `{"request_id": "` + strings.Repeat(",", maxJSONCommas)
+	decodedBytes, limitBytes := len(upload)*(memoryPerBodyByte+memoryPerComma), int(budget.ComputeConnectionLimit(largeBodyBudgetBytes))
 	var uploads sync.WaitGroup
+	for range limitBytes/decodedBytes - 1 {
+		uploads.Go(func() { sendBatch(strings.NewReader(upload + `held"}`)) })
+		<-blocking.entered
+	}
+	// Unfinished uploads count too, and use up what one more decoded body would need.
 	var writers []*io.PipeWriter
-	for range int(budget.ComputeConnectionLimit(largeBodyBudgetBytes)) / (len(upload) * (memoryPerBodyByte + memoryPerComma)) {
+	unfinished := strings.Repeat(" ", maxJSONBodyBytes-1)
+	for range limitBytes%decodedBytes/(len(unfinished)*memoryPerBufferedByte) + 2 {
 		reader, writer := io.Pipe()
 		writers = append(writers, writer)
 		uploads.Go(func() { sendBatch(reader) })
 		// The second write returns once the handler has reserved memory for the first.
-		for _, part := range []string{upload, "a"} {
+		for _, part := range []string{unfinished, " "} {
 			_, err := io.WriteString(writer, part)
 			require.NoError(t, err)
 		}
 	}
 	require.Equal(t, http.StatusTooManyRequests, sendBatch(strings.NewReader(upload+`"}`)))
-	require.Equal(t, http.StatusNotImplemented, sendBatch(strings.NewReader("{}")))
+	require.Equal(t, http.StatusOK, sendBatch(strings.NewReader("{}")))
 	for _, writer := range writers {
-		require.NoError(t, writer.Close())
+		require.NoError(t, writer.CloseWithError(io.ErrUnexpectedEOF))
 	}
+	close(blocking.released)
 	uploads.Wait()
-	require.Equal(t, http.StatusNotImplemented, sendBatch(strings.NewReader(upload+`"}`)))
+	require.Equal(t, http.StatusOK, sendBatch(strings.NewReader(upload+`"}`)))
+}
+
+func TestBatchThatGetsNoTurnIsRefusedUndecoded(t *testing.T) {
+	sendBatch := buildBatchSender(t, func(services *Services) {
+		services.BeginBatch = func(ctx context.Context) (context.Context, func(proto.Message, []byte) error) {
+			return ctx, func(proto.Message, []byte) error { return status.Error(codes.ResourceExhausted, "no turn") }
+		}
+	})
+	require.Equal(t, http.StatusTooManyRequests, sendBatch(strings.NewReader(strings.Repeat("malformed", maxSmallBodyBytes))))
 }
 
 func TestEveryUnaryMethodHasARoute(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/cpushare"
 )
 
 // restrictingFields lists the fields that narrow a request, and whose zero value means that they are absent.
@@ -37,16 +40,41 @@ func newZeroValueError(name string) error {
 }
 
 // strictMarshaler refuses the parts of a body that the generated handlers would ignore.
-type strictMarshaler struct{ *runtime.JSONPb }
+type strictMarshaler struct {
+	*runtime.JSONPb
+	// A large batch and its results each take several time slices, so many at once would delay checks and Raft's heartbeats.
+	largeDecodings, largeEncodings cpushare.Share
+}
+
+// minLargeResultCount results take about 2 ms to encode.
+const minLargeResultCount = 256
+
+// Marshal encodes a response.
+func (m *strictMarshaler) Marshal(response any) ([]byte, error) {
+	if batch, isBatch := response.(interface {
+		GetResults() []*tessalyv1.WriteResult
+	}); isBatch && len(batch.GetResults()) >= minLargeResultCount {
+		m.largeEncodings.Acquire()
+		defer m.largeEncodings.Release()
+	}
+	return m.JSONPb.Marshal(response)
+}
 
 // NewDecoder expects the meteredBody of a request that has passed recordPathParameters.
-func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
+func (m *strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(target any) error {
 		encoded, err := io.ReadAll(body)
 		if err != nil || len(bytes.TrimSpace(encoded)) == 0 {
 			return err
 		}
 		message := target.(proto.Message)
+		if err := body.(*meteredBody).admitDecoding(message, encoded); err != nil {
+			return err
+		}
+		if isBatch(message) && len(encoded) > maxSmallBodyBytes {
+			m.largeDecodings.Acquire()
+			defer m.largeDecodings.Release()
+		}
 		if err := protojson.Unmarshal(encoded, message); err != nil {
 			return removeQuotedInput(err)
 		}

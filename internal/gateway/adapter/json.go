@@ -15,6 +15,7 @@ import (
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/budget"
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/overload"
 	handlers "github.com/tessaly/registry/internal/gateway/adapter/tessalyv1"
 )
 
@@ -24,7 +25,7 @@ var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{Use
 // newJSONHandler returns the handler of the routes in api/http.yaml.
 func (s *Services) newJSONHandler() (http.Handler, error) {
 	routes := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, strictMarshaler{jsonMarshaler}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictMarshaler{JSONPb: jsonMarshaler}),
 		runtime.WithMiddlewares(recordPathParameters),
 		// Authorization becomes metadata regardless. Of the other headers, only the attempt time and the request ID do.
 		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
@@ -54,6 +55,7 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 	}
 	bodies := budget.New("large request bodies", largeBodyBudgetBytes)
 	bodies.MinLimitBytes = minLargeBodyBudgetBytes
+	pacer := overload.NewInputPacer()
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		charge := &connlimit.Charge{Ticket: getTicket(request)}
 		defer charge.Close()
@@ -64,7 +66,12 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 			return
 		}
 		defer body.release()
-		request.Body = body
+		request.Body, body.pacer = body, pacer
+		if s.BeginBatch != nil && (request.ContentLength < 0 || request.ContentLength >= overload.MinPacedInputBytes) {
+			var batchContext context.Context
+			batchContext, body.admitBatch = s.BeginBatch(request.Context())
+			request = request.WithContext(batchContext)
+		}
 		response.Header()["Cache-Control"] = noStoreValue
 		routes.ServeHTTP(chargedWriter{response, charge}, request)
 	}), nil

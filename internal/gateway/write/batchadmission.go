@@ -19,19 +19,35 @@ const (
 // batchLimits has a limiter for each class, so that no flood of other batches delays one of revocations.
 type batchLimits struct{ revocations, writes batchlimit.Limiter }
 
-// admitBatch waits for the turn of a request whose shards evaluate operationCount operations, and sets batchShare. A refusal precedes
-// every part of the request.
+func (l *batchLimits) selectLimiter(isRevocation bool) *batchlimit.Limiter {
+	if isRevocation {
+		return &l.revocations
+	}
+	return &l.writes
+}
+
+// admitBatch sets batchShare for a request whose shards evaluate operationCount operations. A refusal precedes every part of the request.
 func (s *writeSender) admitBatch(ctx context.Context, operationCount int) (err error) {
 	admission := &s.writer.admission
-	limiter := &admission.batches.writes
-	if s.class == admission.Revocations {
-		limiter = &admission.batches.revocations
+	limiter, cost := admission.batches.selectLimiter(s.class == admission.Revocations), batchlimit.ComputeCost(operationCount, s.size)
+	if early, found := ctx.Value(earlyTurnKey{}).(*earlyTurn); found {
+		if early.limiter == limiter && early.share.CorrectCost(cost) {
+			s.batchShare = early.share
+			return nil
+		}
+		early.share.Release()
 	}
-	if s.batchShare, err = limiter.Acquire(ctx, s.principal.GetName(), batchlimit.ComputeCost(operationCount, s.size), maxBatchWait); err != nil {
-		s.writer.metrics.refusedBatches.Inc()
-		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the batch has waited for up to %s: %v", maxBatchWait, err)
+	s.batchShare, err = s.writer.waitForBatchTurn(ctx, limiter, s.principal.GetName(), cost)
+	return err
+}
+
+func (w *Writer) waitForBatchTurn(ctx context.Context, limiter *batchlimit.Limiter, principalName string, cost int) (*batchlimit.Share, error) {
+	share, err := limiter.Acquire(ctx, principalName, cost, maxBatchWait)
+	if err != nil {
+		w.metrics.refusedBatches.Inc()
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, "the batch has waited for up to %s: %v", maxBatchWait, err)
 	}
-	return nil
+	return share, nil
 }
 
 // releaseAdmission ends a request that has failed as a whole with err, or else has its results.
@@ -46,9 +62,9 @@ func (s *writeSender) releaseAdmission(err error) {
 }
 
 // countShardOperations includes the tombstone and the wildcard IDs of each revoked SHA-256.
-func (c *writeCall) countShardOperations() int {
-	count, shardCount := len(c.operations), len(c.writer.getShards())
-	for _, operation := range c.operations {
+func (w *Writer) countShardOperations(operations ...*tessalyv1.Operation) int {
+	count, shardCount := len(operations), len(w.getShards())
+	for _, operation := range operations {
 		if operation.GetRevokeToken().GetImportedSha256() != "" {
 			count += 1 + shardCount
 		}

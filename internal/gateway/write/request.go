@@ -67,6 +67,7 @@ func (r *Request) write(ctx context.Context, requestID string, operations []*tes
 	}
 	started.run()
 	<-finished
+	started.paceRefusal(ctx, results, err)
 	return results, err
 }
 

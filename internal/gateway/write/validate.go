@@ -67,7 +67,7 @@ func (a *admission) classifyWrite(principal *nodepb.Principal, operations []*tes
 func (c *writeCall) admitRequest() (err error) {
 	// Only a unary call has several operations, and it may wait.
 	if len(c.operations) > 1 {
-		if err := c.admitBatch(c.ctx, c.countShardOperations()); err != nil {
+		if err := c.admitBatch(c.ctx, c.writer.countShardOperations(c.operations...)); err != nil {
 			return err
 		}
 	}

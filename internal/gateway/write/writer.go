@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/admission/cpushare"
@@ -70,8 +71,9 @@ type Writer struct {
 // admission adds the limits that only writes have.
 type admission struct {
 	*admit.Controller
-	largeRequests cpushare.Share
-	batches       batchLimits
+	largeRequests  cpushare.Share
+	batches        batchLimits
+	promptRefusals *rate.Limiter
 	// forwardedBytes is the part of Writes that waits for a shard.
 	forwardedBytes atomic.Int64
 }
@@ -90,6 +92,7 @@ func NewWriter(options Options) *Writer {
 		metrics: newMetrics(options), draining: make(chan struct{}),
 	}
 	w.revocations.writer = w
+	w.admission.promptRefusals = rate.NewLimiter(promptRefusalsPerSecond, promptRefusalsPerSecond)
 	w.admission.batches.revocations.TargetLatency, w.admission.batches.writes.TargetLatency = targetBatchLatency, targetBatchLatency
 	w.shards.Store(new([]*shard))
 	return w

@@ -29,12 +29,19 @@ type Limited struct {
 	MaxSize int
 	// Charge, if not nil, is asked for the memory that the decoded message takes beyond its encoded size.
 	Charge interface{ Add(byteCount int) error }
-	Err    error
+	// Admit, if not nil, may delay or refuse the decoding. It must not retain encoded.
+	Admit func(message proto.Message, encoded []byte) error
+	Err   error
 }
 
 func (l *Limited) decode(data []byte) error {
 	if size := len(data); size > l.MaxSize {
 		return fmt.Errorf("%s: size=%d bytes, expected at most %d", l.Message.ProtoReflect().Descriptor().Name(), size, l.MaxSize)
+	}
+	if l.Admit != nil {
+		if err := l.Admit(l.Message, data); err != nil {
+			return err
+		}
 	}
 	if bound := len(data) / minFieldBytes * messageOverheadBytes; bound > maxDecodingOverheadBytes || l.Charge != nil && bound > maxUnchargedOverheadBytes {
 		overheadBytes, err := computeOverhead(l.Message.ProtoReflect().Descriptor(), data)

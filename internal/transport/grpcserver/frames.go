@@ -6,6 +6,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/overload"
 )
 
 // The violations that close a connection.
@@ -135,6 +136,9 @@ func (c *connection) readHeaderBlock(first *http2.HeadersFrame) ([]byte, error) 
 // handleData returns the connection's window without waiting for a handler, so that one call cannot block
 // the others. The streams' windows bound the memory.
 func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err error) {
+	if frame.Length >= overload.MinPacedInputBytes {
+		c.paceInput(frame)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.unacknowledgedBytes += int(frame.Length); c.unacknowledgedBytes >= c.server.options.ConnectionWindow/4 {
@@ -170,6 +174,19 @@ func (c *connection) handleData(frame *http2.DataFrame) (complete *stream, err e
 		c.server.workers.Start(call.receiveOnWorker)
 	}
 	return nil, nil
+}
+
+// paceInput delays the frame of a bulk stream, or of a unary call that is not inline.
+func (c *connection) paceInput(frame *http2.DataFrame) {
+	c.mutex.Lock()
+	call, _ := c.findStream(frame.StreamID) // handleData reports the error.
+	isPaced := call != nil && (call.isBulk.Load() || call.method.handleUnary != nil && !call.method.isInline)
+	c.mutex.Unlock()
+	if pacer := c.server.inputPacer; isPaced && !pacer.TryTake(int(frame.Length)) {
+		c.prepareToBlock()
+		c.socket.ReleaseRunner()
+		pacer.Take(int(frame.Length), nil)
+	}
 }
 
 // handleSettings ignores the settings that permit more than the initial values, which the server keeps to.

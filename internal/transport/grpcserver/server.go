@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/admission/overload"
 	"github.com/tessaly/registry/internal/base/workers"
 	"github.com/tessaly/registry/internal/transport/poller"
 )
@@ -70,8 +71,9 @@ type Server struct {
 	methods  map[string]*method
 	services map[string]grpc.ServiceInfo
 	// stopped is closed when the server stops accepting.
-	stopped chan struct{}
-	workers *workers.Pool
+	stopped    chan struct{}
+	workers    *workers.Pool
+	inputPacer *overload.InputPacer
 	// poller is set by Serve, and may be nil.
 	poller *poller.Poller
 
@@ -88,7 +90,7 @@ func New(options Options) *Server {
 	stopped := make(chan struct{})
 	return &Server{
 		options: options, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{},
-		stopped: stopped, workers: workers.NewPool(stopped),
+		stopped: stopped, inputPacer: overload.NewInputPacer(), workers: workers.NewPool(stopped),
 		connections: map[*connection]struct{}{},
 	}
 }

@@ -1,0 +1,96 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/admission/connlimit"
+	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+func buildLedgerDeletion() *tessalyv1.Operation {
+	return &tessalyv1.Operation{Kind: &tessalyv1.Operation_DeleteAccount{DeleteAccount: &tessalyv1.DeleteAccountRequest{Name: "payments/production/ledger"}}}
+}
+
+func TestEncodedBatchIsEstimatedFromItsFirstOperation(t *testing.T) {
+	const length = 1000
+	writer, digest := buildRefusingWriter(nil), strings.Repeat("0", 64)
+	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{ImportedSha256: digest}}}
+	for encoding, marshal := range map[*Encoding]func(proto.Message) ([]byte, error){&ProtobufEncoding: proto.Marshal, &JSONEncoding: protojson.Marshal} {
+		for _, test := range []struct {
+			request       proto.Message
+			expectedCount int
+			isRevocation  bool
+		}{
+			{buildBatch(length, buildLedgerDeletion), length, false},
+			{&tessalyv1.BatchWriteRequest{RequestId: "first", Operations: slices.Repeat([]*tessalyv1.Operation{revocation}, length)}, 3 * length, true},
+			{&tessalyv1.ImportTokensRequest{Tokens: slices.Repeat([]*tessalyv1.ImportedToken{{Sha256: digest}}, length)}, 3 * length, false},
+			{new(tessalyv1.BatchWriteRequest), 0, false},
+			{&tessalyv1.IssueTokenRequest{Account: "payments"}, 0, false},
+		} {
+			encoded, err := marshal(test.request)
+			require.NoError(t, err)
+			actualCount, isRevocation := writer.estimateBatch(*encoding, test.request, encoded)
+			assert.InDelta(t, test.expectedCount, actualCount, float64(test.expectedCount)/10)
+			assert.Equal(t, test.isRevocation, isRevocation)
+			for size := range min(len(encoded), 200) {
+				assert.NotPanics(t, func() { writer.estimateBatch(*encoding, test.request, encoded[:size]) })
+			}
+		}
+	}
+}
+
+func TestBatchKeepsTheTurnThatItTookUndecoded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, batch := buildRefusingWriter(nil), buildBatch(registry.MaxBatchOperations, buildLedgerDeletion)
+		writer.setLeader(new(serialStore))
+		defer writer.Close()
+		encoded, err := batch.MarshalVT()
+		require.NoError(t, err)
+		beginBatch := func() (context.Context, error) {
+			charge := new(connlimit.Charge)
+			t.Cleanup(charge.Close)
+			ctx, admit := writer.BeginBatch(context.WithValue(t.Context(), connlimit.ChargeKey{}, charge), ProtobufEncoding)
+			return ctx, admit(batch, encoded)
+		}
+		admitted, err := beginBatch()
+		require.NoError(t, err)
+		_, err = beginBatch()
+		require.NoError(t, err)
+		_, err = beginBatch()
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, apierror.ReasonOf(err))
+
+		_, err = writer.buildRequest(&nodepb.Principal{Operator: true}, writer.stampWrite(0)).WriteBatch(admitted, batch)
+		require.NoError(t, err)
+		_, err = beginBatch()
+		require.NoError(t, err, "the finished batch has returned its share")
+	})
+}
+
+func TestRefusalsOfCallersThatRepeatAtOnceArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := buildRefusingWriter(func(*nodepb.WriteRequest) error { return status.Error(codes.ResourceExhausted, "the queue is full") })
+		defer writer.Close()
+		startTime := time.Now()
+		for range promptRefusalsPerSecond {
+			require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, deleteAccount(t, writer, writer.stampWrite(0)))
+		}
+		require.Zero(t, time.Since(startTime))
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, deleteAccount(t, writer, writer.stampWrite(0)))
+		require.Equal(t, pacedRefusalLatency, time.Since(startTime))
+	})
+}
