@@ -144,7 +144,7 @@ var mutants = []mutant{
 	},
 	{
 		"no log is pinned for a snapshot", "slow-snapshot", checker.Recovery,
-		replace("raft/multiraft/truncation.go", "index = min(index, pinnedIndex)", "_ = pinnedIndex"),
+		replace("raft/multiraft/truncation.go", "max(r.findPinnedIndex(index), pinLimit)", "max(index, pinLimit)"),
 	},
 	{
 		"voters, a probe needs two of five", "duplicate-process", checker.Revocation,
