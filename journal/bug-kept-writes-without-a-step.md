@@ -14,6 +14,7 @@ differed from the target time. So the report hid a writer that was still active.
 3. Store one row for each written field, and a count. A step removes the rows that it decides on, and the end of the job adds the count and lists at most 1,000. Chosen.
 
 **Cost.** The first write to a field of an older record in an open job's range has two more reads and two more small mutations, and a later one has one more read. Other writes are unchanged.
+Evaluating one update in memory, on a busy machine, took a median of three runs of 3.0 µs before and 3.1 µs after without a job, and 3.5 and 5.7 µs for a first write in a job's range. Its entry grew from 223 to 308 bytes.
 The rows are written from format level 6, and are deleted with the fence's other rows.
 
 A document counts once it is written, because a comparison would read the old one. A scope list or flag counts only if the write changes it.
