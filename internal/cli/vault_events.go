@@ -138,16 +138,19 @@ func runEvents(ctx context.Context, app *application, flags *eventFlags) error {
 		query.EndTime = min(query.EndTime, horizon.GetTime().AsTime().UnixNano())
 	}
 	output, accounts := bufio.NewWriter(app.stdout), newPrincipalAccounts(vault, app.timeout)
-	encoder, lineCount := json.NewEncoder(output), uint(0)
+	encoder, lineCount, limitErr := json.NewEncoder(output), uint(0), errEventLimit
 	encoder.SetEscapeHTML(false)
 	err = eventfeed.Read(ctx, vault.listEventSources(app.timeout), query, func(items []eventfeed.Item) error {
 		app.hasPrintedResult = true
 		accounts.load(ctx, convertAll(items, func(item eventfeed.Item) string { return item.Event.GetPrincipal() }))
 		for _, item := range items {
+			if item.Gap != nil && !item.Gap.GetPermanent() && !flags.follows {
+				limitErr = eventfeed.ErrIncomplete
+			}
 			if err := encoder.Encode(newEventLine(item, accounts)); err != nil {
 				return err
 			} else if lineCount++; lineCount == flags.limit {
-				return cmp.Or(output.Flush(), errEventLimit)
+				return cmp.Or(output.Flush(), limitErr)
 			}
 		}
 		return output.Flush()

@@ -39,16 +39,16 @@ func (r *certificateRecorder) ListEvents(ctx context.Context, _ *vaultv1.ListEve
 	return &vaultv1.EventPage{ThroughTime: time.Now().UnixNano()}, nil
 }
 
-// startCertificateRecorder replaces the profile's endpoint. Its server makes callers reconnect every second.
-func (f *vaultFixture) startCertificateRecorder() *certificateRecorder {
+// startEventService replaces the profile's endpoint. Its server makes callers reconnect every second.
+func (f *vaultFixture) startEventService(service vaultv1.EventServiceServer) {
 	node, err := setup.LoadConfig(f.directory.NodeConfigFile("vault-a"))
 	require.NoError(f, err)
 	certificate, err := tls.LoadX509KeyPair(node.TLS.CertificateFile, node.TLS.KeyFile)
 	require.NoError(f, err)
-	recorder, server := new(certificateRecorder), grpc.NewServer(
+	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequireAnyClientCert})),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionAge: time.Second}))
-	vaultv1.RegisterEventServiceServer(server, recorder)
+	vaultv1.RegisterEventServiceServer(server, service)
 	listener, err := new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(f, err)
 	go func() { _ = server.Serve(listener) }()
@@ -57,13 +57,13 @@ func (f *vaultFixture) startCertificateRecorder() *certificateRecorder {
 	require.NoError(f, err)
 	profile.Endpoints[0].Address = listener.Addr().String()
 	require.NoError(f, config.Write(f.directory.ProfileFile(), profile))
-	return recorder
 }
 
 func TestEventFollowerPresentsARenewedCertificate(t *testing.T) {
 	t.Parallel()
 	f := newVaultFixture(t)
-	recorder := f.startCertificateRecorder()
+	recorder := new(certificateRecorder)
+	f.startEventService(recorder)
 	ctx, cancel := context.WithCancel(t.Context())
 	var follower sync.WaitGroup
 	defer follower.Wait()
