@@ -10,33 +10,39 @@ import (
 const (
 	// targetBatchLatency exceeds a gateway's, so that the gateway always has a batch to start, but seldom one to refuse.
 	targetBatchLatency = time.Second
+	// A batch below minLargeBatchCost is treated like a single write.
+	minLargeBatchCost = 256
 	// firstBatchAttemptTimeout replaces firstAttemptTimeout, since a repeat of a slow batch would add to its load.
 	firstBatchAttemptTimeout = 5 * time.Second
-	// minBatchWatchDelay outlasts the usual batch at a saturated gateway, which may answer a health check late. An abandoned attempt has
-	// an unknown outcome. Revocations do not wait for that.
-	minBatchWatchDelay = 2 * time.Second
+	// A saturated gateway may answer a health check late, and an abandoned attempt has an unknown outcome. So health checks start only
+	// after watchDelayPerCost times the batch's cost, up to maxBatchWatchDelay.
+	watchDelayPerCost  = time.Millisecond
+	maxBatchWatchDelay = 2 * time.Second
 	// A gateway receives and decodes each batch that it refuses, so the delay before the next attempt grows between these.
 	minBatchRefusalDelay, maxBatchRefusalDelay = 250 * time.Millisecond, 2 * time.Second
 )
 
-// batchLimits keeps the large batches that the cluster cannot commit in time from being prepared or sent.
-type batchLimits struct{ revocations, writes batchlimit.Limiter }
-
-// batchTurn is the permission to send one batch. Its share is nil if the batch is small, and is treated like a single write.
+// batchTurn is the permission to send one batch.
 type batchTurn struct {
+	cost int
+	// share is nil unless the batch is large and has other operations than revocations.
 	share *batchlimit.Share
 	// timeout is what the wait has left of Options.RequestTimeout.
 	timeout time.Duration
 }
 
-// waitForBatchTurn waits for at most half of the request's time. If it succeeds, the caller must release the share.
-func (c *Client) waitForBatchTurn(ctx context.Context, limiter *batchlimit.Limiter, cost int) (batchTurn, *Error) {
+// waitForBatchTurn keeps a batch that the cluster cannot commit in time from being prepared or sent. It waits for at most half of the
+// request's time, and not at all for revocations. If it succeeds, the caller must release the share.
+func (c *Client) waitForBatchTurn(ctx context.Context, cost int, isRevocation bool) (batchTurn, *Error) {
+	if cost < minLargeBatchCost || isRevocation {
+		return batchTurn{cost: cost, timeout: c.options.RequestTimeout}, nil
+	}
 	startTime := c.readElapsed()
-	share, err := limiter.Acquire(ctx, "", cost, computeRemainingTime(ctx, c.options.RequestTimeout)/2)
+	share, err := c.batchLimiter.Acquire(ctx, "", cost, computeRemainingTime(ctx, c.options.RequestTimeout)/2)
 	if err != nil {
 		return batchTurn{}, newError(ReasonOverloaded, "not sent, because %v", err).withContextError(ctx)
 	}
-	return batchTurn{share: share, timeout: c.options.RequestTimeout - (c.readElapsed() - startTime)}, nil
+	return batchTurn{cost: cost, share: share, timeout: c.options.RequestTimeout - (c.readElapsed() - startTime)}, nil
 }
 
 // computeRemainingTime returns the time until the deadline of ctx, up to timeout.
@@ -49,7 +55,7 @@ func computeRemainingTime(ctx context.Context, timeout time.Duration) time.Durat
 
 // runBatch is runWrite for a batch that has its turn.
 func (c *Client) runBatch(ctx context.Context, turn batchTurn, isRevocation bool, send func(context.Context, *attempt) error) *Error {
-	if turn.share == nil {
+	if turn.cost < minLargeBatchCost {
 		return c.runWrite(ctx, isRevocation, send)
 	}
 	refusalDelay := minBatchRefusalDelay
@@ -60,17 +66,19 @@ func (c *Client) runBatch(ctx context.Context, turn batchTurn, isRevocation bool
 		refusalDelay = min(2*refusalDelay, maxBatchRefusalDelay)
 		return computeRemainingTime(ctx, turn.timeout)-delay >= minAttemptTime && sleepWithJitter(ctx, delay)
 	}}
-	if !isRevocation {
-		policy.minWatchDelay = minBatchWatchDelay
+	if isRevocation {
+		minAttemptTime = min(minAttemptTime, firstAttemptTimeout)
 	}
+	policy.minWatchDelay = min(time.Duration(turn.cost)*watchDelayPerCost, maxBatchWatchDelay)
 	failure := c.runWithPolicy(ctx, policy, func(ctx context.Context, connection *attempt) error {
 		if isRevocation {
 			connection.useRevocationConnection()
 		}
 		err := send(ctx, connection)
 		if err != nil && connection.mayHaveArrived() && convertError(err).Reason == ReasonUnavailable {
-			// Only a further attempt can settle this one.
+			// Only a further attempt can settle this one. A shard may be down, which must not stop the batches for the others.
 			minAttemptTime = 0
+			turn.share.Release()
 		}
 		return err
 	})
@@ -80,22 +88,22 @@ func (c *Client) runBatch(ctx context.Context, turn batchTurn, isRevocation bool
 	return failure
 }
 
-// classifyBatch returns the limiter and the cost of operations that are not yet prepared.
-func (l *batchLimits) classifyBatch(operations []Operation) (limiter *batchlimit.Limiter, cost int) {
-	limiter = &l.revocations
+// classifyBatch takes operations that are not yet prepared.
+func classifyBatch(operations []Operation) (cost int, isRevocation bool) {
+	isRevocation = true
 	documentBytes := 0
 	for _, operation := range operations {
 		switch operation.(type) {
 		case RevokeToken, RevokeImportedToken, RevokeAccount, RevokeAccountTokens, RotateToken,
 			*RevokeToken, *RevokeImportedToken, *RevokeAccount, *RevokeAccountTokens, *RotateToken:
 		default:
-			limiter = &l.writes
+			isRevocation = false
 		}
 		if holder, hasDocument := operation.(interface{ getDocumentSize() int }); hasDocument {
 			documentBytes += holder.getDocumentSize()
 		}
 	}
-	return limiter, batchlimit.ComputeCost(len(operations), documentBytes)
+	return batchlimit.ComputeCost(len(operations), documentBytes), isRevocation
 }
 
 func (o CreateAccount) getDocumentSize() int { return len(o.Document) }

@@ -62,6 +62,27 @@ func TestExcessBatchesFailUnsentInsteadOfTimingOut(t *testing.T) {
 	})
 }
 
+func TestClientHoldsNoBatchOfRevocationsBack(t *testing.T) {
+	const batchCount, batchLength = 4, 5000
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		cluster.setHandler(func(ctx context.Context, _ int, _ proto.Message) (proto.Message, error) {
+			<-ctx.Done()
+			return nil, errUnavailable
+		})
+		writer := cluster.openClient(t, setBatchTimeout)
+		var callers sync.WaitGroup
+		for range batchCount {
+			callers.Go(func() {
+				_, err := writer.WriteBatch(t.Context(), slices.Repeat([]client.Operation{client.RevokeAccount{Name: "payments"}}, batchLength))
+				assert.Equal(t, client.OutcomeUnknown, client.OutcomeOf(err))
+			})
+		}
+		time.Sleep(time.Millisecond)
+		assert.Len(t, cluster.getRequests(), batchCount)
+		callers.Wait()
+	})
+}
+
 func TestBatchWithAnUnknownAttemptIsRepeatedUntilItsTimeout(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
 		startTime, operations := time.Now(), buildLargeBatch()

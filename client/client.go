@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessaly/registry/internal/admission/backlog"
+	"github.com/tessaly/registry/internal/admission/batchlimit"
 )
 
 // Client is a connection pool to the gateways of one cluster. It is safe for concurrent use, and a
@@ -57,7 +58,7 @@ type Client struct {
 	unsettledWrites, committedWrites, rejectedWrites unsettledWrites
 	runningWrites                                    runningWrites
 	overloadRetries                                  *rate.Limiter
-	batchLimits                                      batchLimits
+	batchLimiter                                     batchlimit.Limiter
 	// attemptTimeResumption is the elapsed time until which writes carry no attempt time.
 	attemptTimeResumption atomic.Int64
 }
@@ -72,7 +73,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, startTime: time.Now(), overloadRetries: rate.NewLimiter(overloadRetriesPerSecond, overloadRetriesPerSecond)}
 	c.isHedgeDelayAdaptive = isHedgeDelayAdaptive
 	c.backlog.Timeout, c.backlog.MinLimit = options.CheckTimeout, minBacklogLimit
-	c.batchLimits.revocations.TargetLatency, c.batchLimits.writes.TargetLatency = targetBatchLatency, targetBatchLatency
+	c.batchLimiter.TargetLatency = targetBatchLatency
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.adminToken.Store(&options.AdminToken)
 	c.routing.Store(&routing{})

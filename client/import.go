@@ -101,7 +101,7 @@ func (c *Client) ImportTokens(ctx context.Context, tokens []ImportedToken, optio
 	for index := range tokens {
 		documentBytes += len(tokens[index].Document)
 	}
-	turn, failure := c.waitForBatchTurn(ctx, &c.batchLimits.writes, batchlimit.ComputeCost(batchlimit.ImportStepCount*len(tokens), documentBytes))
+	turn, failure := c.waitForBatchTurn(ctx, batchlimit.ComputeCost(batchlimit.ImportStepCount*len(tokens), documentBytes), false)
 	if failure != nil {
 		for index := range results {
 			results[index].Err = failure

@@ -98,7 +98,8 @@ func (c *Client) commitOperation(
 // WriteBatch runs up to 10,000 independent operations, of at most 8 MiB in total. Those of one
 // account run in order. The batch is not atomic, so there is always one result per operation. The
 // error is nil if every operation committed, and otherwise that of the first one that did not.
-// While the cluster is behind, a large batch waits for the client's earlier ones, or fails unsent with ReasonOverloaded.
+// While the cluster is behind, a large batch that has other operations than revocations waits for the
+// client's earlier ones, or fails unsent with ReasonOverloaded.
 func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options ...WriteOption) ([]BatchResult, error) {
 	results := make([]BatchResult, len(operations))
 	failAll := func(failure error) ([]BatchResult, error) {
@@ -107,8 +108,8 @@ func (c *Client) WriteBatch(ctx context.Context, operations []Operation, options
 		}
 		return results, failure
 	}
-	limiter, cost := c.batchLimits.classifyBatch(operations)
-	turn, failure := c.waitForBatchTurn(ctx, limiter, cost)
+	cost, isRevocation := classifyBatch(operations)
+	turn, failure := c.waitForBatchTurn(ctx, cost, isRevocation)
 	if failure != nil && getSuppliedRequestID(options) != "" {
 		return failAll(c.reportUnsentWrite(options, operations, failure))
 	} else if failure != nil {

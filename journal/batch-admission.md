@@ -36,6 +36,15 @@ The limit of the apply queue lets each shard keep one proposal of each priority 
 a leader is woken by its own applier. A leader that holds requests back counts as [blocked](blocked-leaders.md) once its applier has
 made no progress for 2 s.
 
+## Stopped and slow shards
+
+An independent model-run test found that the first version took a stopped shard for an overload. Two batches that waited for it filled the limit. The Go client then
+refused batches of revocations unsent, which left 11,040 tokens on healthy shards valid, and a gateway refused another principal's 40 revocations.
+
+The client now limits no revocations, and releases a batch's share at its first unknown outcome. At the gateway, a principal with nothing in progress passes a full limit,
+and batches of revocations stop counting while a shard is silent. Other batches do not, because a leader that waits for its applier is silent too.
+The tests are `TestClientHoldsNoBatchOfRevocationsBack`, `TestOwnerWithNothingInProgressPassesAFullLimiter` and `TestStalledShardMakesNoBatchOfRevocationsWait`.
+
 ## Callers that do not back off
 
 The first version took its turn after the request was decoded. That sufficed for the Go client only. With 200 callers that repeat at once:
@@ -54,7 +63,7 @@ An exact count was tried first, and dropped because it scans every refused body.
 Reading 512 KiB of bodies per core and [round](bug-write-flood-causes-elections.md), as in the fastest three of the six runs, made refusals take 2 s at the median and up to 6.7 s. With 4 MiB they take 0.8 s.
 
 With 60 Go clients of one batch each, 20 of 152 outcomes were unknown: a late health check had ended the attempt, and the later ones were refused. Health checks now
-start after 2 s, and a batch with an unknown attempt is repeated until its timeout. None of 181 was unknown then.
+start after up to 2 s, and a batch with an unknown attempt is repeated until its timeout. None of 181 was unknown then.
 
 ## Measurements
 

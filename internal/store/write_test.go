@@ -210,7 +210,7 @@ func TestRevocationPriorityRequiresThePermission(t *testing.T) {
 	request := buildRequest(t, revocation)
 	for scope, expected := range map[string]Priority{"tessaly:revoke:payments": PriorityRevocation, "tessaly:write": PriorityWrite} {
 		request.Principal = &nodepb.Principal{Name: "client:deployer", Scopes: []string{scope}}
-		require.Equal(t, expected, new(Store).buildWriteTasks(request)[0].Priority, "scope=%s", scope)
+		require.Equal(t, expected, (&Store{options: Options{Clock: new(clock.Clock)}}).buildWriteTasks(request)[0].Priority, "scope=%s", scope)
 	}
 }
 

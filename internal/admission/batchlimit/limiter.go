@@ -23,6 +23,10 @@ const (
 	// The batches in progress may always have minLimit, or be minRunningCount, which overlaps the stages of the write path.
 	minLimit        = 10_000
 	minRunningCount = 2
+	// An owner with nothing in progress may exceed the limit with one batch of up to maxExemptCost, or of any cost while there are at most
+	// maxExemptOwnerCount owners. The others' batches may only be waiting for a slow shard.
+	maxExemptCost       = 1000
+	maxExemptOwnerCount = 4
 	// One result moves the limit at most a minSmoothingDivisor-th of the way to its estimate, which is at most maxGrowthFactor
 	// times the cost in progress.
 	minSmoothingDivisor = 2
@@ -45,9 +49,11 @@ func ComputeCost(operationCount, byteCount int) int { return operationCount + by
 type Limiter struct {
 	TargetLatency time.Duration
 
-	mutex                     sync.Mutex
-	limit                     float64
-	runningCost, runningCount int
+	mutex       sync.Mutex
+	limit       float64
+	runningCost int
+	// running holds the *Share of each batch that counts, oldest first.
+	running list.List
 	// owners has those with a running or waiting batch.
 	owners map[string]*owner
 }
@@ -71,7 +77,8 @@ type Share struct {
 	// startCost is the cost in progress at startTime, including this batch.
 	startCost int
 	// expiry is nil once the batch no longer counts.
-	expiry *time.Timer
+	expiry  *time.Timer
+	element *list.Element
 }
 
 // Acquire waits up to maxWait for the batch's turn. It fails with ErrOverloaded, also if ctx ends first. Below MinCost it returns
@@ -132,25 +139,26 @@ func (l *Limiter) removeIfLate(queued *list.Element, share *Share, remainingWait
 
 // admitWaiters requires l.mutex.
 func (l *Limiter) admitWaiters() {
-	for l.runningCount < minRunningCount || float64(l.runningCost) < max(l.limit, minLimit) {
-		next := l.selectOwner()
-		if next == nil {
-			return
-		}
+	for next := l.selectOwner(); next != nil; next = l.selectOwner() {
 		share := next.waiters.Remove(next.waiters.Front()).(*Share)
-		l.runningCost, l.runningCount, next.runningCost = l.runningCost+share.cost, l.runningCount+1, next.runningCost+share.cost
+		l.runningCost, next.runningCost, share.element = l.runningCost+share.cost, next.runningCost+share.cost, l.running.PushBack(share)
 		share.startTime, share.startCost = time.Now(), l.runningCost
 		share.expiry = time.AfterFunc(expiryFactor*l.TargetLatency, share.Release)
 		close(share.admitted)
 	}
 }
 
-// selectOwner returns nil if no batch waits. It requires l.mutex.
+// selectOwner returns nil if no waiting batch may start. It requires l.mutex.
 func (l *Limiter) selectOwner() (selected *owner) {
-	getArrivalTime := func(waiting *owner) time.Time { return waiting.waiters.Front().Value.(*Share).arrivalTime }
+	getOldest := func(waiting *owner) *Share { return waiting.waiters.Front().Value.(*Share) }
+	hasCapacity := l.running.Len() < minRunningCount || float64(l.runningCost) < max(l.limit, minLimit)
 	for _, candidate := range l.owners {
-		if candidate.waiters.Len() > 0 && (selected == nil || candidate.runningCost < selected.runningCost ||
-			candidate.runningCost == selected.runningCost && getArrivalTime(candidate).Before(getArrivalTime(selected))) {
+		if candidate.waiters.Len() == 0 {
+			continue
+		}
+		isExempt := candidate.runningCost == 0 && (getOldest(candidate).cost <= maxExemptCost || len(l.owners) <= maxExemptOwnerCount)
+		if (hasCapacity || isExempt) && (selected == nil || candidate.runningCost < selected.runningCost ||
+			candidate.runningCost == selected.runningCost && getOldest(candidate).arrivalTime.Before(getOldest(selected).arrivalTime)) {
 			selected = candidate
 		}
 	}
@@ -201,15 +209,29 @@ func (s *Share) Release() {
 	if s == nil {
 		return
 	}
-	l := s.limiter
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.limiter.releaseShare(s)
+}
+
+// ExpireShares stops counting the batches that have run for longer than maxAge.
+func (l *Limiter) ExpireShares(maxAge time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for l.running.Len() > 0 && time.Since(l.running.Front().Value.(*Share).startTime) > maxAge {
+		l.releaseShare(l.running.Front().Value.(*Share))
+	}
+}
+
+// releaseShare requires l.mutex.
+func (l *Limiter) releaseShare(s *Share) {
 	if s.expiry == nil {
 		return
 	}
 	s.expiry.Stop()
 	s.expiry = nil
-	l.runningCost, l.runningCount, s.owner.runningCost = l.runningCost-s.cost, l.runningCount-1, s.owner.runningCost-s.cost
+	l.running.Remove(s.element)
+	l.runningCost, s.owner.runningCost = l.runningCost-s.cost, s.owner.runningCost-s.cost
 	l.removeIfIdle(s.owner)
 	l.admitWaiters()
 }

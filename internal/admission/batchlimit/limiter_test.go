@@ -2,6 +2,7 @@ package batchlimit
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -87,18 +88,40 @@ func TestOwnerWithTheLeastInProgressIsAdmittedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, admitted := &Limiter{TargetLatency: testTargetLatency}, make(chan string, 2)
 		running := fillLimiter(t, limiter)
+		exempt, err := limiter.Acquire(t.Context(), "other", MinCost, 0)
+		require.NoError(t, err)
+		defer exempt.Release()
 		for _, name := range []string{"bulk", "other"} {
 			go func() {
-				_, err := limiter.Acquire(t.Context(), name, minLimit, testMaxWait)
+				share, err := limiter.Acquire(t.Context(), name, minLimit, testMaxWait)
 				assert.NoError(t, err)
 				admitted <- name
+				share.Release()
 			}()
 			time.Sleep(time.Millisecond)
 		}
-		for index, expected := range []string{"other", "bulk"} {
-			running[index].Release()
-			require.Equal(t, expected, <-admitted)
+		// Both owners keep one batch in progress.
+		running[0].CorrectCost(2 * MinCost)
+		running[1].Release()
+		require.Equal(t, "other", <-admitted)
+		require.Equal(t, "bulk", <-admitted)
+	})
+}
+
+func TestOwnerWithNothingInProgressPassesAFullLimiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{TargetLatency: testTargetLatency}
+		fillLimiter(t, limiter)
+		for index := range maxExemptOwnerCount - 1 {
+			_, err := limiter.Acquire(t.Context(), fmt.Sprint(index), minLimit, 0)
+			require.NoError(t, err)
 		}
+		_, err := limiter.Acquire(t.Context(), "late", maxExemptCost+1, 0)
+		require.ErrorIs(t, err, ErrOverloaded)
+		_, err = limiter.Acquire(t.Context(), "late", maxExemptCost, 0)
+		require.NoError(t, err)
+		_, err = limiter.Acquire(t.Context(), "late", MinCost, 0)
+		require.ErrorIs(t, err, ErrOverloaded)
 	})
 }
 

@@ -14,6 +14,12 @@ const (
 	targetBatchLatency = 750 * time.Millisecond
 	// With maxBatchWait, an admitted batch still ends within the 2 s after which the Go client of 61c3ceb4 repeats it.
 	maxBatchWait = 750 * time.Millisecond
+	// A batch of revocations is limited from minRevocationBatchCost on.
+	minRevocationBatchCost = 256
+	// While a shard has answered nothing for longStallTicks, a batch of revocations counts only for stalledBatchAge. It may be waiting for
+	// that shard alone, and must not keep the other shards' tokens valid.
+	longStallTicks  = 2 * stallTicks
+	stalledBatchAge = 2 * TickInterval
 )
 
 // batchLimits has a limiter for each class, so that no flood of other batches delays one of revocations.
@@ -42,6 +48,9 @@ func (s *writeSender) admitBatch(ctx context.Context, operationCount int) (err e
 }
 
 func (w *Writer) waitForBatchTurn(ctx context.Context, limiter *batchlimit.Limiter, principalName string, cost int) (*batchlimit.Share, error) {
+	if limiter == &w.admission.batches.revocations && cost < minRevocationBatchCost {
+		return nil, nil
+	}
 	share, err := limiter.Acquire(ctx, principalName, cost, maxBatchWait)
 	if err != nil {
 		w.metrics.refusedBatches.Inc()

@@ -96,3 +96,29 @@ func TestOverloadOfBatchesIsRefusedBeforeTheirTimeout(t *testing.T) {
 		assert.Equal(t, committedCount.Load(), store.requestCount.Load(), "no refused batch reaches the shard")
 	})
 }
+
+func TestStalledShardMakesNoBatchOfRevocationsWait(t *testing.T) {
+	const batchCount, batchLength = 8, 5000
+	synctest.Test(t, func(t *testing.T) {
+		writer, store := buildRefusingWriter(nil), silentStore{attempts: make(chan silentAttempt, batchCount)}
+		writer.setLeader(store)
+		defer writer.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range batchCount {
+			go func() {
+				_, err := writer.buildRequest(&nodepb.Principal{Operator: true}, writer.stampWrite(0)).WriteBatch(ctx, buildBatch(batchLength, func() *tessalyv1.Operation {
+					return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeAccount{RevokeAccount: &tessalyv1.RevokeAccountRequest{Name: "payments"}}}
+				}))
+				assert.NoError(t, err)
+			}()
+		}
+		for range maxBatchWait / TickInterval {
+			time.Sleep(TickInterval)
+			writer.Tick()
+		}
+		assert.Len(t, store.attempts, batchCount)
+		cancel()
+		synctest.Wait()
+	})
+}

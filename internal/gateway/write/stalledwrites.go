@@ -55,6 +55,12 @@ func (w *waitingWrites) recordTick() {
 	w.releaseIfStalled()
 }
 
+func (w *waitingWrites) getUnansweredTickCount() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.unansweredTickCount
+}
+
 // releaseIfStalled requires w.mutex.
 func (w *waitingWrites) releaseIfStalled() {
 	for w.unansweredTickCount >= stallTicks && w.holders.Len() > 0 {

@@ -114,7 +114,9 @@ func (w *Writer) Tick() {
 	w.recordTimeSample()
 	w.pauses.recordTick(w.stampWrite(0))
 	for _, ticked := range w.getShards() {
-		ticked.backlog.tick(now)
+		if ticked.backlog.tick(now); ticked.backlog.waiting.getUnansweredTickCount() >= longStallTicks {
+			w.admission.batches.revocations.ExpireShares(stalledBatchAge)
+		}
 	}
 }
 
