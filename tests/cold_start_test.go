@@ -224,3 +224,44 @@ func TestDemotedVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 	c.waitUntilVerified(restored...)
 	c.requireColdStartWait("a1", subject.Token)
 }
+
+// The lagging zone c and the late b2 are in every quorum, and the backups may have overwritten the revocation in the log of b2.
+func TestLateVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2, VotersPerZone: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	restored := []string{"a1", "a2", "b1"}
+	for _, name := range restored {
+		require.NoError(t, errors.Join(c.KillNodes(name), c.SaveData(name)))
+		c.startNodes(name)
+		require.NoError(t, c.WaitUntilReady(c.ctx, name))
+		c.testCluster.waitForVoters(6, survivesTwoStores)
+	}
+	c.waitForArchive(c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime)
+	require.NoError(t, errors.Join(c.Isolate("c1"), c.Isolate("c2")))
+	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	require.NoError(t, c.KillNodes("b2"))
+	c.waitForArchive(revocation.CommitTime)
+	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
+	for _, name := range restored {
+		require.NoError(t, c.RestoreData(name))
+	}
+	require.NoError(t, c.Heal())
+	c.watchNeverValid(subject.Token)
+	c.rebootStores(restored...)
+	c.waitUntilVerified(restored...)
+	// The delay lets the backups commit. The shard may also be contradicted, if a gateway of zone c was ahead of its store.
+	require.False(t, c.pollForCheckResult("c1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 2*time.Second))
+	c.startNodes("b2")
+	c.waitUntilListening("b2")
+	require.False(t, c.pollForCheckResult("c1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 5*time.Second))
+}
+
+func TestVaultEndsTheWaitOfTwoRebootedZonesWithADeadMachine(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1, NodesPerZone: 2, VotersPerZone: 2})
+	subject := c.createAccountWithToken(ledgerAccount)
+	c.testCluster.waitForVoters(6, survivesTwoStores)
+	require.NoError(t, c.KillNodes("a1", "a2", "b1", "b2"))
+	c.bootMachines("a1", "a2", "b1")
+	require.NoError(t, c.WaitUntilReady(c.ctx, "a1", "a2", "b1", "c1", "c2"))
+	require.True(t, c.pollForCheckResult("c1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, testTimeout))
+}

@@ -940,11 +940,13 @@ func (x *RaftAppliedState) GetNextLearners() []uint64 {
 }
 
 type InspectReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RaftHeader            `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Groups []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The groups in which too few compared voters reply to prove the caller's history, and too many to leave that to the vault.
+	UnprovenGroups []uint32 `protobuf:"varint,3,rep,packed,name=unproven_groups,json=unprovenGroups,proto3" json:"unproven_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InspectReplicasRequest) Reset() {
@@ -987,6 +989,13 @@ func (x *InspectReplicasRequest) GetHeader() *RaftHeader {
 func (x *InspectReplicasRequest) GetGroups() []uint32 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *InspectReplicasRequest) GetUnprovenGroups() []uint32 {
+	if x != nil {
+		return x.UnprovenGroups
 	}
 	return nil
 }
@@ -1530,7 +1539,9 @@ type ReplicaReport struct {
 	// configuration is unchanged.
 	SealNonce uint64 `protobuf:"fixed64,7,opt,name=seal_nonce,json=sealNonce,proto3" json:"seal_nonce,omitempty"`
 	// The replica had been verified, so the report covers everything that its store has promised.
-	Verified      bool `protobuf:"varint,8,opt,name=verified,proto3" json:"verified,omitempty"`
+	Verified bool `protobuf:"varint,8,opt,name=verified,proto3" json:"verified,omitempty"`
+	// ReplicaRecord.compared is false, or there is no replica. An earlier release leaves it unset.
+	Uncompared    bool `protobuf:"varint,9,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1628,13 @@ func (x *ReplicaReport) GetSealNonce() uint64 {
 func (x *ReplicaReport) GetVerified() bool {
 	if x != nil {
 		return x.Verified
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
 	}
 	return false
 }
@@ -2034,10 +2052,11 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12'\n" +
 	"\x0foutgoing_voters\x18\x06 \x03(\x06R\x0eoutgoingVoters\x12#\n" +
-	"\rnext_learners\x18\a \x03(\x06R\fnextLearners\"e\n" +
+	"\rnext_learners\x18\a \x03(\x06R\fnextLearners\"\x8e\x01\n" +
 	"\x16InspectReplicasRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xfc\x02\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
+	"\x0funproven_groups\x18\x03 \x03(\rR\x0eunprovenGroups\"\xfc\x02\n" +
 	"\x17InspectReplicasResponse\x128\n" +
 	"\areports\x18\x01 \x03(\v2\x1e.tessaly.node.v1.ReplicaReportR\areports\x12-\n" +
 	"\x12newest_incarnation\x18\x02 \x01(\x06R\x11newestIncarnation\x12n\n" +
@@ -2081,7 +2100,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\x12known_incarnations\x18\x06 \x03(\v27.tessaly.node.v1.ReadLogResponse.KnownIncarnationsEntryR\x11knownIncarnations\x1aD\n" +
 	"\x16KnownIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9a\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xba\x02\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
@@ -2091,7 +2110,10 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\apending\x18\x06 \x03(\v2\x19.tessaly.node.v1.VoterSetR\apending\x12\x1d\n" +
 	"\n" +
 	"seal_nonce\x18\a \x01(\x06R\tsealNonce\x12\x1a\n" +
-	"\bverified\x18\b \x01(\bR\bverified\"\xaf\x01\n" +
+	"\bverified\x18\b \x01(\bR\bverified\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\t \x01(\bR\n" +
+	"uncompared\"\xaf\x01\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x14\n" +

@@ -59,6 +59,7 @@ func (c *copyReports) recordContact(name string, now time.Duration, request *nod
 		}
 		c.reports = append(c.reports, &copyReport{
 			name: name, heads: map[uint32]*logentry.Position{}, headTimes: map[uint32]time.Duration{}, isInOtherEpoch: map[uint32]bool{},
+			awaitedReportCounts: map[uint32]int{},
 		})
 	}
 	report := c.reports[index]
@@ -74,14 +75,16 @@ func (c *copyReports) recordContact(name string, now time.Duration, request *nod
 	}
 }
 
-// expireHeads makes listHeads ignore each head until it has been reported twice more. The next report may have been in transit.
-func (c *copyReports) expireHeads() {
+// expireHeads makes listHeads ignore each head of the selected shards until it has been reported twice more. The next report may have
+// been in transit.
+func (c *copyReports) expireHeads(isSelected func(shard uint32) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, report := range c.reports {
-		report.awaitedReportCounts = map[uint32]int{}
 		for shard := range report.heads {
-			report.awaitedReportCounts[shard] = 2
+			if isSelected(shard) {
+				report.awaitedReportCounts[shard] = 2
+			}
 		}
 	}
 }

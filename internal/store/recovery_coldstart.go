@@ -24,13 +24,23 @@ import (
 
 const coldStartPollInterval = 20 * time.Millisecond
 
+// waitCause says what has started a wait.
+type waitCause int
+
+const (
+	causeStart waitCause = iota
+	// causeTimeGap voids the mark, which may have been restored with the memory.
+	causeTimeGap
+	// causeWithdrawal voids the mark and the other voters' reports. See withdrawComparison.
+	causeWithdrawal
+)
+
 // coldStartWait is one wait of one replica. Only the goroutine of runColdStartWait uses the fields that are not atomic.
 type coldStartWait struct {
 	// startTime is on the monotonic clock. Earlier probes do not count.
 	startTime time.Duration
-	// isAfterGap voids the mark, which may have been restored with the memory.
-	isAfterGap bool
-	// voterPositions has the first committed position that each other voter has reported with its own wait ended. Later ones
+	cause     waitCause
+	// voterPositions has the first committed position that each other voter has reported since its own wait ended. Later ones
 	// are ignored, because a follower of a busy shard may always lack the newest.
 	voterPositions map[uint64]*logentry.Position
 	// requiredIndex is the end of the log once that had everything that the other voters reported, or zero. The configuration
@@ -82,11 +92,15 @@ func (r *replica) isTermProven() bool {
 	if term != 0 && r.provenTerm.Load() == term {
 		return true
 	}
-	isProven := r.raft.Status().Configuration.HasQuorum(r.hasEndedWait)
-	if isProven {
+	if r.hasServingQuorum() {
 		r.provenTerm.Store(term)
+		return true
 	}
-	return isProven
+	return false
+}
+
+func (r *replica) hasServingQuorum() bool {
+	return r.raft.Status().Configuration.HasQuorum(r.hasEndedWait)
 }
 
 // checkOwnWaitEnded returns UNAVAILABLE while the replica is in its wait.
@@ -107,20 +121,34 @@ func (s *Store) checkHistoryComplete(shard uint32) error {
 
 // startColdStartWait replaces the replica's wait, if any, unless the cluster has no vault. The replica must be registered with
 // the store.
-func (r *replica) startColdStartWait(isAfterGap bool) {
+func (r *replica) startColdStartWait(cause waitCause) {
 	if r.store.options.ArchiveCopyCount == 0 {
 		return
 	}
-	wait := &coldStartWait{startTime: r.store.options.Clock.Monotonic(), isAfterGap: isAfterGap, voterPositions: map[uint64]*logentry.Position{}}
+	wait := &coldStartWait{startTime: r.store.options.Clock.Monotonic(), cause: cause, voterPositions: map[uint64]*logentry.Position{}}
 	r.recordFoundedEpoch(wait)
 	r.coldStartWait.Store(wait)
 	r.store.changeCounts[r.shard].Add(1)
 	go r.runColdStartWait(wait)
 }
 
+// withdrawComparison is multiraft.Options.WithdrawComparison. The voters that ask for it may overwrite an acknowledged write that only
+// a silent voter has. This replica and that voter must not vouch for the result, so only the vault ends the new wait.
+func (s *Store) withdrawComparison(group uint32) {
+	r := s.getReplica(group - GetGroup(0))
+	if r == nil || r.hasServingQuorum() {
+		return
+	}
+	if wait := r.coldStartWait.Load(); wait == nil || wait.cause != causeWithdrawal {
+		s.copyReports.expireHeads(func(shard uint32) bool { return shard == r.shard })
+		r.startColdStartWait(causeWithdrawal)
+		r.raft.SetCompared(false)
+	}
+}
+
 func (r *replica) runColdStartWait(wait *coldStartWait) {
 	for r.store.waitForInterval(coldStartPollInterval) && r.coldStartWait.Load() == wait && r.store.getReplica(r.shard) == r {
-		if wait.isAfterGap {
+		if wait.cause != causeStart {
 			r.raft.SetCompared(false)
 		}
 		r.recordFoundedEpoch(wait)
@@ -150,7 +178,7 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 	}
 	reason := waitEnded
 	isFounder := wait.foundedEpoch != 0 && wait.foundedEpoch == r.store.options.Topology.GetShardEpoch(r.shard)
-	if isNewHistory := isFounder || !wait.isAfterGap && r.raft.HasStartedEmpty(); !isNewHistory {
+	if isNewHistory := isFounder || wait.cause == causeStart && r.raft.HasStartedEmpty(); !isNewHistory {
 		reason = r.compareHistory(wait)
 	}
 	// This is read last, because the report that completes the comparison may have brought a contradiction too.
@@ -161,6 +189,9 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 }
 
 func (r *replica) compareHistory(wait *coldStartWait) WaitReason {
+	if wait.cause == causeWithdrawal {
+		return r.compareWithVault()
+	}
 	configuration := r.raft.Status().Configuration
 	for _, storeID := range slices.Concat(configuration.Voters, configuration.OutgoingVoters) {
 		r.recordVoterPosition(wait, storeID)
@@ -219,12 +250,15 @@ func (r *replica) isEndedBy(compared *nodepb.ComparedShards, storeID uint64) boo
 }
 
 func (r *replica) recordVoterPosition(wait *coldStartWait, storeID uint64) {
-	if _, isRecorded := wait.voterPositions[storeID]; isRecorded || storeID == r.store.id {
+	if storeID == r.store.id {
 		return
 	}
 	report, probeTime := r.store.options.GetPeerReport(storeID)
 	compared := report.GetComparedShards()
-	if probeTime > wait.startTime && r.isEndedBy(compared, storeID) {
+	if hasEnded := r.isEndedBy(compared, storeID); !hasEnded {
+		// The voter may have lost writes that it acknowledged after its report.
+		delete(wait.voterPositions, storeID)
+	} else if _, isRecorded := wait.voterPositions[storeID]; !isRecorded && probeTime > wait.startTime {
 		wait.voterPositions[storeID] = compared.GetPositions()[r.shard]
 	}
 }

@@ -199,6 +199,10 @@ func TestColdStartRuleForOtherVoters(t *testing.T) {
 	node.requireWaitReason(waitEnded, 0, "voters in every quorum")
 	lagging := &coldStartWait{requiredIndex: 1 << 30, voterPositions: map[uint64]*logentry.Position{}}
 	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(lagging), "rule 18: configuration that may be outdated")
+	c.peerReports.Delete(third.id)
+	lagging.requiredIndex = 1
+	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(lagging), "rule 18: voter that may have restarted since its report")
+	c.setEndedReport(third, c.archived)
 	require.NoError(t, node.store.validateVoters(GetGroup(0), []uint64{second.id, third.id}))
 	require.Error(t, node.store.validateVoters(GetGroup(0), []uint64{node.id, second.id}), "rule 18: new voters in their wait")
 	c.peerReports.Store(third.id, &nodepb.ProbeResponse{ComparedShards: &nodepb.ComparedShards{Incarnation: third.store.GetIncarnation(third.id) - 1, Shards: []uint32{0}}})
@@ -223,6 +227,31 @@ func TestColdStartRuleForMarks(t *testing.T) {
 	restartProcess()
 	c.setEndedReport(second, c.archived)
 	node.requireWaitReason(WaitForVaultMajority, 0, "mark of a disk that was not compared")
+}
+
+func TestColdStartRuleForAWithdrawal(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	node, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	node.endWait(c.archived)
+	c.setEndedReport(second, c.archived)
+	node.store.withdrawComparison(GetGroup(0))
+	require.True(t, node.hasEndedWait(), "rule 18: withdrawal in a shard that serves")
+
+	c.peerReports.Clear()
+	node.store.withdrawComparison(GetGroup(0))
+	heads, _ := node.store.copyReports.listHeads(0)
+	require.Empty(t, heads, "rule 18: report from before the withdrawal")
+	require.True(t, node.store.isInColdStartWait(0), "rule 18: withdrawal")
+	require.False(t, node.getRaft().IsCompared())
+	c.setEndedReport(second, c.archived)
+	c.setEndedReport(third, c.archived)
+	wait := &coldStartWait{cause: causeWithdrawal, requiredIndex: 1, voterPositions: map[uint64]*logentry.Position{}}
+	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(wait), "rule 18: other voters after a withdrawal")
+	for _, copyName := range []string{"a", "b", "c"} {
+		node.reportHead(copyName, c.archived)
+	}
+	node.endWait(c.archived)
 }
 
 func TestColdStartRuleForAGapInTime(t *testing.T) {

@@ -46,9 +46,9 @@ func (s *Store) runTimeGapChecks() {
 func (s *Store) checkTimeGap() {
 	now := s.options.Clock.UnixNano()
 	if s.timeGaps.endsGap(now) {
-		s.copyReports.expireHeads()
+		s.copyReports.expireHeads(func(uint32) bool { return true })
 		for _, r := range s.listReplicas() {
-			r.startColdStartWait(true)
+			r.startColdStartWait(causeTimeGap)
 		}
 		go s.options.Logger.Warn("the process was paused or its clock has stepped, so the replicas prove their history again",
 			"gap", time.Duration(now-s.timeGaps.checkTime.Load()))

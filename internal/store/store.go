@@ -188,6 +188,8 @@ func (s *Store) openHost() (err error) {
 	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
 	options.GetMaxHeldLogBytes = s.getMaxHeldLogBytes
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
+	options.HasColdStarts = func(group uint32) bool { return group != MetadataGroup && s.options.ArchiveCopyCount > 0 }
+	options.WithdrawComparison = s.withdrawComparison
 	options.ValidateVoters = s.validateVoters
 	s.host, err = multiraft.Open(options)
 	return err
@@ -210,7 +212,7 @@ func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachin
 	defer s.mutex.Unlock()
 	s.replicas[shard] = opened
 	s.changeCounts[shard].Add(1)
-	opened.startColdStartWait(false)
+	opened.startColdStartWait(causeStart)
 	return opened, nil
 }
 

@@ -31,6 +31,26 @@ var unitMutants = []struct{ name, test, file, original, replacement string }{
 		"disk_evidence.go", "verificationRoundCount = 2", "verificationRoundCount = 1",
 	},
 	{
+		"a majority verifies beside a silent voter", "TestRolledBackVotersWaitForALateVoter",
+		"disk_evidence.go", " && q.protectsLostWrites()", "",
+	},
+	{
+		"an uncompared voter vouches for a log", "TestVerificationProtectsLostWrites",
+		"disk_coldstart.go", " || uncompared[storeID]\n", "\n",
+	},
+	{
+		"an unverified voter vouches for a log", "TestVerificationProtectsLostWrites",
+		"disk_coldstart.go", " || !replies.IsVerified(storeID)", "",
+	},
+	{
+		"a voter is uncompared in one round", "TestUncomparedMajorityMustLastBothRounds",
+		"disk_coldstart.go", " && (q.round == 0 || q.wasUncompared[storeID])", "",
+	},
+	{
+		"only the applied voters protect a write", "TestDemotionThatOneVoterReportsProtectsLostWrites",
+		"disk_coldstart.go", "slices.ContainsFunc(sets,", "slices.ContainsFunc(sets[:1],",
+	},
+	{
 		"a superseded confirmation counts", "TestSupersededConfirmationConfirmsNothing",
 		"disk_superseded.go", "if known.supersedes(storeID, incarnation) {", "if false && known.supersedes(storeID, incarnation) {",
 	},

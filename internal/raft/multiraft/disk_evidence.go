@@ -27,6 +27,10 @@ type verification struct {
 	isResuming bool
 	// seal, if set, names the only store that need know of a later incarnation.
 	seal *nodepb.Seal
+	// hasColdStarts makes a round need protectsLostWrites too.
+	hasColdStarts bool
+	// wasUncompared holds the stores whose reply in the previous round was uncompared.
+	wasUncompared map[uint64]bool
 	// round counts the completed rounds. A report counts only if it was requested in the current one.
 	round   int
 	replied map[uint64]bool
@@ -101,8 +105,8 @@ func (q *verification) addReport(storeID uint64, requestRound int, report *nodep
 			q.newestPosition = q.positions[sourceID]
 		}
 	}
-	for !q.isComplete() && (q.canVerifyWith(q.replied) || q.isConfirmedNonVoter()) {
-		q.round++
+	for !q.isComplete() && (q.canVerifyWith(q.replied) && q.protectsLostWrites() || q.isConfirmedNonVoter()) {
+		q.round, q.wasUncompared = q.round+1, q.listUncomparedStores()
 		clear(q.replied)
 	}
 }
@@ -166,7 +170,7 @@ func (q *verification) listRecipients() []uint64 {
 	return slices.DeleteFunc(recipients, func(storeID uint64) bool { return storeID == q.storeID })
 }
 
-// canVerifyWith reports whether the replies of these stores complete a round.
+// canVerifyWith reports whether the replies of these stores are enough for a round.
 func (q *verification) canVerifyWith(replied map[uint64]bool) bool {
 	sets, isExact := q.listVoterSets()
 	replies, voters := q.describeReplies(replied), slices.Concat(sets...)

@@ -49,6 +49,9 @@ type diskVerifier struct {
 	startTime time.Time
 	// hasStartedEmpty is set by startVerifiedReplica.
 	hasStartedEmpty bool
+	// unprovenTime is when the current round first lacked only protectsLostWrites, or zero. unprovenRound is that round.
+	unprovenTime  time.Time
+	unprovenRound int
 }
 
 // startVerification requires the replica's mutex.
@@ -58,6 +61,7 @@ func (v *diskVerifier) startVerification(own *nodepb.ReplicaReport) {
 	incarnation := r.host.incarnations.getOwn()
 	v.verification.incarnation, v.verification.seal = incarnation, r.record.Seal
 	v.verification.isResuming = r.isIntactIn(incarnation) || r.record.Seal.GetIncarnation() == incarnation
+	v.verification.hasColdStarts, v.unprovenTime = r.host.options.HasColdStarts(r.group), time.Time{}
 }
 
 // isIntactIn reports whether the replica has no seal, and has lost nothing unless the store has had a later incarnation. It
@@ -127,6 +131,8 @@ type reportRequest struct {
 	replica      *Replica
 	verification *verification
 	round        int
+	// isUnproven lists the group in InspectReplicasRequest.UnprovenGroups.
+	isUnproven bool
 }
 
 func (h *Host) runVerifier() {
@@ -179,12 +185,13 @@ func (v *diskVerifier) addRequests(requests map[uint64][]reportRequest) bool {
 	q := v.verification
 	switch {
 	case q == nil:
-	case q.incarnation != r.host.incarnations.getOwn(), q.shouldRestartWithoutSources():
+	case q.incarnation != r.host.incarnations.getOwn(), q.shouldRestartWithoutSources(), q.round > 0 && v.staysUnproven():
 		v.startVerification(q.reports[q.storeID])
 		wakeup.Signal(r.host.verifierSignal)
 	case !q.canResume() && !q.isComplete():
+		v.trackUnprovenRound()
 		for _, storeID := range q.listRecipients() {
-			requests[storeID] = append(requests[storeID], reportRequest{replica: r, verification: q, round: q.round})
+			requests[storeID] = append(requests[storeID], reportRequest{replica: r, verification: q, round: q.round, isUnproven: v.staysUnproven()})
 		}
 	case !q.canResume() && v.continueTailCopy(q):
 	case !r.host.incarnations.use(q.incarnation):
@@ -229,6 +236,9 @@ func (h *Host) requestReports(storeID uint64, requests []reportRequest) ([]*node
 	request := &nodepb.InspectReplicasRequest{Header: h.newHeader(storeID)}
 	for _, q := range requests {
 		request.Groups = append(request.Groups, q.replica.group)
+		if q.isUnproven {
+			request.UnprovenGroups = append(request.UnprovenGroups, q.replica.group)
+		}
 	}
 	client, err := h.dialPeer(storeID, transport.LaneControl)
 	if err != nil {
@@ -279,7 +289,7 @@ func (h *Host) inspectReplicas(groups []uint32) ([]*nodepb.ReplicaReport, error)
 func (h *Host) inspectReplica(group uint32) (*nodepb.ReplicaReport, error) {
 	log, r := h.log.FindGroup(group), h.Replica(group)
 	if log == nil {
-		return &nodepb.ReplicaReport{}, nil
+		return &nodepb.ReplicaReport{Uncompared: true}, nil
 	}
 	var applied AppliedState
 	isVerified := r != nil && r.IsVerified() // It is read first, so that the report has the result of the verification.
@@ -312,7 +322,7 @@ func buildReport(log *raftlog.Group, applied AppliedState) (*nodepb.ReplicaRepor
 	}
 	report := &nodepb.ReplicaReport{
 		Term: log.HardState().Term, LogTerm: last.Term, LogIndex: last.Index, Pending: pending,
-		Applied: applied.Configuration.toVoterSet(applied.Index),
+		Applied: applied.Configuration.toVoterSet(applied.Index), Uncompared: !record.Compared,
 	}
 	final := record.FinalReport
 	for _, recorded := range []*nodepb.VoterSet{final.GetApplied(), record.AppliedVoters} {

@@ -79,6 +79,11 @@ type Options struct {
 	// IsInColdStartWait reports whether the group's replica must confirm only a Claim with IsComparison. It must not block or
 	// call the host.
 	IsInColdStartWait func(group uint32) bool
+	// HasColdStarts reports whether the group's state machine calls Replica.SetCompared. It must not block or call the host.
+	HasColdStarts func(group uint32) bool
+	// WithdrawComparison is called for a group in which a peer cannot be verified beside the compared replicas. Unless the
+	// group can serve, it must call Replica.SetCompared with false, and let only evidence from outside the group reverse that.
+	WithdrawComparison func(group uint32)
 	// IsStopping must not block. While it returns true, the store accepts no peer's seal.
 	IsStopping func() bool
 	// IsLagging is polled like CanLead, and reports that the state machines are behind their logs. A
@@ -154,6 +159,12 @@ func (o *Options) normalize() error {
 	}
 	if o.IsInColdStartWait == nil {
 		o.IsInColdStartWait = func(uint32) bool { return false }
+	}
+	if o.HasColdStarts == nil {
+		o.HasColdStarts = func(uint32) bool { return false }
+	}
+	if o.WithdrawComparison == nil {
+		o.WithdrawComparison = func(uint32) {}
 	}
 	if o.ShareZone == nil {
 		o.ShareZone = func(firstID, secondID uint64) bool { return firstID == secondID }

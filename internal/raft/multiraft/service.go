@@ -221,6 +221,9 @@ func (s *service) InspectReplicas(ctx context.Context, request *nodepb.InspectRe
 	}
 	caller := s.host.getPeer(request.Header.FromStoreId)
 	s.host.recordContact(caller, new(time.Now()))
+	for _, group := range request.UnprovenGroups {
+		s.host.options.WithdrawComparison(group)
+	}
 	reports, err := s.host.inspectReplicas(request.Groups)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "inspect replicas: %v", err)
