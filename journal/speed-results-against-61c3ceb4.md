@@ -131,7 +131,7 @@ The cause of that lag was not found. Steal does not explain it: the third new ru
 
 ## What got worse
 
-- **Resident memory** after these runs is 0.4 to 1.0 GB higher per node in most loads, also at a twentieth of the load and without writes. The [growing headroom](garbage-collection.md#a-headroom-that-follows-the-load) allows 768 MiB of that.
+- **Resident memory** after these runs is 0.4 to 1.0 GB higher per node in most loads, also at a twentieth of the load and without writes. The [growing headroom](garbage-collection.md#a-headroom-that-follows-the-load) allowed 768 MiB of that. It was removed afterwards, and these runs were not repeated.
 - **The vault's lag p99 with a restore** was above 1 s in all three runs, against one of three. The vault [gets less of a saturated disk](bulk-disk-bursts.md#result).
 - **Single runs**, not explained: a revocation p99 of 122 ms at a twentieth of the load, and one of 346 ms during an overwrite on a busy host. Both are above every old run.
 
@@ -150,3 +150,10 @@ The cause of that lag was not found. Steal does not explain it: the third new ru
 | The vault's lag p99 under 1 s | 0.6 to 0.7 under steady writes; 1.1 to 1.4 with a restore | Met; missed with a restore | [Its share of the disk](bulk-disk-bursts.md#result) |
 
 Without any writes, both versions report a lag of 1.5 to 1.6 s. The restore of 40 GB, agents, Valkey and the token endpoint were not measured again. [Separate machines](where-the-time-goes-full-size.md#after-the-changes) have their own entry.
+
+## Loads that were not repeated
+
+These were measured only with earlier versions: [agents, the fleet with leases, and Valkey](final-results.md), [the token endpoint](check-and-revocation-results.md#the-token-endpoint),
+[96 shards](idle-groups.md#changes), [an overload](queue-age-shedding.md#measurements), [10,000 reconnections](event-loops.md#measurements),
+[imports and exports](bulk-work.md), [gateway restarts](gateway-start.md), [short-lived tokens](sweep-rate.md),
+[a restore of 40 GB](performance-second-release.md) and [PostgreSQL](performance-first-release.md).
