@@ -6,10 +6,11 @@
 
 **Cause.** A repeat must [fence](bug-revoked-admin-token-commits-later.md) too, since its first attempt may not have. Each fence reaches 100 ms into the future.
 
-**Fix.** A fence has a hash of its commit times, and the same hash does not renew it. Ordering fences by commit time would not be safe across shards and recoveries, so two old requests that alternate still renew it.
+**Fix.** A fence has a hash of its commit times, and a hash that the store has recently seen does not renew it. At first only the last hash was kept, so two old requests that alternated still did.
 
-**Test.** `TestOnlyAnotherCommitRenewsAFence`.
+**Test.** `TestOnlyAnotherCommitRenewsAFence`, and `TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken`, which was expected to fail.
 
 **Cost.** None.
 
-**Open.** `TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken` is marked as expected to fail.
+**Open.** Each new withdrawal must fence, so over ten a second still starve the account's tokens (`TestDistinctWithdrawalsDoNotStarveAValidToken`, expected to fail).
+Ordering fences by commit time would not be safe across shards and recoveries.

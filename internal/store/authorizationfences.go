@@ -23,6 +23,8 @@ type authorizationFences struct {
 	entries expiringMap[fencedName, authorizationFence]
 	// ranges has the fences of restore jobs.
 	ranges expiringMap[registry.NameRange, authorizationFence]
+	// fencedCommits has the commits whose fences have been added, for as long as their requests are repeated.
+	fencedCommits expiringMap[fencedCommit, struct{}]
 	// clockSpan is the disagreement of the clocks at the last fence, which prolongs the deadlines.
 	clockSpan time.Duration
 }
@@ -32,6 +34,11 @@ type fencedName struct {
 	isPrefix bool
 	// isForEarlierRequest is set if the requests that add the fence have withdrawn nothing themselves.
 	isForEarlierRequest bool
+}
+
+type fencedCommit struct {
+	name       fencedName
+	commitHash uint64
 }
 
 // authorizationFence refuses a write that has reached the store by receiveTime, which is monotonic, or whose token was checked by
@@ -68,6 +75,7 @@ func (f *authorizationFences) addRangeFence(now time.Duration, bounds clock.Inte
 func (f *authorizationFences) prepareFence(now time.Duration, bounds clock.Interval) authorizationFence {
 	f.clockSpan = min(bounds.GetWidth(), registry.MaxWriteDelay)
 	f.expireFences(now)
+	f.fencedCommits.expire(now, fenceLifetime, math.MaxInt)
 	return authorizationFence{receiveTime: now + registry.MaxAuthenticationAge, checkTime: bounds.Latest + int64(clock.MaxSkew)}
 }
 
@@ -76,11 +84,14 @@ func (f *authorizationFences) expireFences(now time.Duration) {
 	f.ranges.expire(now, fenceLifetime+f.clockSpan, math.MaxInt)
 }
 
-// putFence keeps an earlier fence of the same commit, so that the repeats of a request cannot starve a token that is valid again.
+// putFence adds only the first fence of a commit, so that the repeats of any number of requests cannot starve a token that is valid again.
+// That fence has outlasted every write which was authorized before the commit.
 func (f *authorizationFences) putFence(name fencedName, fence authorizationFence) {
-	if earlier, _ := f.entries.getEntry(name); fence.commitHash == 0 || fence.commitHash != earlier.commitHash {
+	commit := fencedCommit{name: name, commitHash: fence.commitHash}
+	if _, isRepeat := f.fencedCommits.getEntry(commit); !isRepeat || fence.commitHash == 0 {
 		f.entries.putEntry(name, fence)
 	}
+	f.fencedCommits.putEntry(commit, struct{}{})
 }
 
 // isFenced takes a write's principal, its authorization deadline, and the monotonic time at which it reached the store.

@@ -12,14 +12,28 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
-func TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken(t *testing.T) {
+// countPassedWrites adds a fence every 50 ms, and sends a newly authorized write just before the next.
+func countPassedWrites(fenceCount, commitCount int) (passedCount int) {
 	var fences authorizationFences
-	hasPassed := false
-	for index := range 200 {
+	for index := range fenceCount {
 		now := time.Duration(index) * 50 * time.Millisecond
-		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{Accounts: []string{"admin"}, CommitHash: uint64(index%2 + 1)})
+		fences.addFences(now, clock.NewPoint(int64(now)), &nodepb.CompleteRevocationRequest{Accounts: []string{"admin"}, CommitHash: uint64(index%commitCount + 1)})
 		now += 49 * time.Millisecond
-		hasPassed = hasPassed || !fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now)
+		if !fences.isFenced(now, &nodepb.Principal{Account: "admin"}, int64(now+registry.AuthorizationLifetime), now) {
+			passedCount++
+		}
 	}
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, hasPassed) })
+	return passedCount
+}
+
+func TestAlternatingRepeatsOfWithdrawalsDoNotStarveAValidToken(t *testing.T) {
+	const fenceCount = 400
+	for _, commitCount := range []int{1, 2, 40} {
+		// Each commit's first fence lasts for two intervals.
+		assert.Equal(t, fenceCount-commitCount-1, countPassedWrites(fenceCount, commitCount), "commit_count=%d", commitCount)
+	}
+}
+
+func TestDistinctWithdrawalsDoNotStarveAValidToken(t *testing.T) {
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, countPassedWrites(200, 200)) })
 }
