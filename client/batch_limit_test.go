@@ -41,7 +41,11 @@ func TestExcessBatchesFailUnsentInsteadOfTimingOut(t *testing.T) {
 		writer, operations := cluster.openClient(t, setBatchTimeout), buildLargeBatch()
 		var callers sync.WaitGroup
 		var committedCount atomic.Int64
-		for range callerCount {
+		for index := range callerCount {
+			if index == 2 {
+				// Before the first result, only the cluster's refusals bound the queue, and this one has none.
+				time.Sleep(commitInterval + time.Millisecond)
+			}
 			callers.Go(func() {
 				if _, err := writer.WriteBatch(t.Context(), operations); err == nil {
 					committedCount.Add(1)

@@ -45,6 +45,11 @@ The client now limits no revocations, and releases a batch's share at its first 
 and batches of revocations stop counting while a shard is silent. Other batches do not, because a leader that waits for its applier is silent too.
 The tests are `TestClientHoldsNoBatchOfRevocationsBack`, `TestOwnerWithNothingInProgressPassesAFullLimiter` and `TestStalledShardMakesNoBatchOfRevocationsWait`.
 
+With an fsync delay of 500 ms, the same test saw 10 of 16 concurrent batches fail unsent, which the release committed in 2.6 s. A target of three times the latency of the last
+batch that started alone still failed 7 of 16, because the limit grows only once per latency. So an idle limiter now admits 80,000 operations before its first result, and leaves expensive
+ones to the leaders' refusal (`TestLatencyThatDoesNotDependOnTheLoadRefusesNoBurst`). The target is twice that latency, within bounds. The lowest recent latency was not used, because it
+rises with the limit during an overload.
+
 ## Callers that do not back off
 
 The first version took its turn after the request was decoded. That sufficed for the Go client only. With 200 callers that repeat at once:

@@ -23,6 +23,9 @@ const (
 	// The batches in progress may always have minLimit, or be minRunningCount, which overlaps the stages of the write path.
 	minLimit        = 10_000
 	minRunningCount = 2
+	// maxBurstCost is the limit from the start of a batch that meets no other until the first result. The latency may be that of a slow
+	// disk, which a burst pays only once. If the batches are expensive instead, the shards refuse the excess.
+	maxBurstCost = 80_000
 	// An owner with nothing in progress may exceed the limit with one batch of up to maxExemptCost, or of any cost while there are at most
 	// maxExemptOwnerCount owners. The others' batches may only be waiting for a slow shard.
 	maxExemptCost       = 1000
@@ -31,6 +34,9 @@ const (
 	// times the cost in progress.
 	minSmoothingDivisor = 2
 	maxGrowthFactor     = 3
+	// A slow disk or link delays even a batch that meets no other. The target is at least baseLatencyFactor times that latency, but at
+	// most as many times TargetLatency.
+	baseLatencyFactor = 2
 	// A batch stops counting after expiryFactor times the target latency, so that those of a stopped shard do not exclude the others.
 	expiryFactor = 4
 	// reviewInterval is the wait after which a batch is refused if it is too far from its turn. That also paces a caller which
@@ -52,6 +58,9 @@ type Limiter struct {
 	mutex       sync.Mutex
 	limit       float64
 	runningCost int
+	// baseLatency is that of the last batch that started while no other ran.
+	baseLatency time.Duration
+	isBurst     bool
 	// running holds the *Share of each batch that counts, oldest first.
 	running list.List
 	// owners has those with a running or waiting batch.
@@ -107,6 +116,7 @@ func (l *Limiter) Acquire(ctx context.Context, ownerName string, cost int, maxWa
 func (l *Limiter) enqueue(ownerName string, share *Share) *list.Element {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.isBurst = l.isBurst || len(l.owners) == 0
 	if share.owner = l.owners[ownerName]; share.owner == nil {
 		if l.owners == nil {
 			l.owners = make(map[string]*owner)
@@ -125,8 +135,8 @@ func (l *Limiter) removeIfLate(queued *list.Element, share *Share, remainingWait
 	if !share.startTime.IsZero() {
 		return false
 	}
-	remainingCost := max(l.limit, minLimit) * float64(remainingWait) / float64(l.TargetLatency)
-	for earlier := queued.Prev(); earlier != nil && remainingCost > 0; earlier = earlier.Prev() {
+	remainingCost := max(l.limit, minLimit) * float64(remainingWait) / float64(l.computeTargetLatency())
+	for earlier := queued.Prev(); !l.isBurst && earlier != nil && remainingCost > 0; earlier = earlier.Prev() {
 		remainingCost -= float64(earlier.Value.(*Share).cost)
 	}
 	if remainingCost > 0 {
@@ -151,7 +161,7 @@ func (l *Limiter) admitWaiters() {
 // selectOwner returns nil if no waiting batch may start. It requires l.mutex.
 func (l *Limiter) selectOwner() (selected *owner) {
 	getOldest := func(waiting *owner) *Share { return waiting.waiters.Front().Value.(*Share) }
-	hasCapacity := l.running.Len() < minRunningCount || float64(l.runningCost) < max(l.limit, minLimit)
+	hasCapacity := l.running.Len() < minRunningCount || float64(l.runningCost) < max(l.limit, minLimit) || l.isBurst && l.runningCost < maxBurstCost
 	for _, candidate := range l.owners {
 		if candidate.waiters.Len() == 0 {
 			continue
@@ -199,9 +209,20 @@ func (s *Share) RecordLatency() {
 	defer l.mutex.Unlock()
 	// By Little's law, the throughput is the cost in progress divided by the latency.
 	meanCost := float64(s.startCost+max(l.runningCost, s.cost)) / 2
-	estimate := meanCost * min(float64(l.TargetLatency)/float64(max(time.Since(s.startTime), 1)), maxGrowthFactor)
+	latency := max(time.Since(s.startTime), 1)
+	if s.startCost == s.cost {
+		l.baseLatency = latency
+	}
+	growthFactor := min(float64(l.computeTargetLatency())/float64(latency), maxGrowthFactor)
+	estimate := meanCost * growthFactor
+	l.isBurst = false
 	l.limit = max(l.limit, minLimit)
 	l.limit += (estimate - l.limit) * min(minSmoothingDivisor*float64(s.cost)/meanCost, 1) / minSmoothingDivisor
+}
+
+// computeTargetLatency requires l.mutex.
+func (l *Limiter) computeTargetLatency() time.Duration {
+	return max(l.TargetLatency, baseLatencyFactor*min(l.baseLatency, l.TargetLatency))
 }
 
 // Release ends the batch. Further calls do nothing.

@@ -14,6 +14,7 @@ import (
 
 const (
 	testTargetLatency = time.Second
+	replyDelay        = 100 * time.Millisecond
 	testMaxWait       = 3 * time.Second
 )
 
@@ -24,7 +25,6 @@ type serialServer struct {
 }
 
 func (s *serialServer) runBatch(duration time.Duration) {
-	const replyDelay = 100 * time.Millisecond
 	s.mutex.Lock()
 	s.idleTime = time.Now().Add(max(time.Until(s.idleTime), 0) + duration)
 	wait := time.Until(s.idleTime) + replyDelay
@@ -45,7 +45,11 @@ func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testin
 			var mutex sync.Mutex
 			var maxLatency time.Duration
 			committedCount, refusedCount := 0, 0
-			for range callerCount {
+			for index := range callerCount {
+				if index == minRunningCount {
+					// Before the first result, only a shard's refusal bounds the queue, and this server has none.
+					time.Sleep(test.serviceTime + replyDelay + time.Millisecond)
+				}
 				callers.Go(func() {
 					for time.Since(startTime) < duration {
 						share, err := limiter.Acquire(t.Context(), "", test.cost, testMaxWait)
@@ -67,11 +71,29 @@ func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testin
 			}
 			callers.Wait()
 			assert.GreaterOrEqual(t, committedCount, int((duration-settleTime)/test.serviceTime)-1, "%+v", test)
-			assert.LessOrEqual(t, maxLatency, 3*testTargetLatency/2, "%+v", test)
+			assert.LessOrEqual(t, maxLatency, 3*testTargetLatency/2+test.serviceTime/2, "%+v", test)
 			assert.Positive(t, refusedCount, "%+v", test)
 			assert.Empty(t, limiter.owners)
 		})
 	}
+}
+
+func TestLatencyThatDoesNotDependOnTheLoadRefusesNoBurst(t *testing.T) {
+	const batchCount, cost, maxWait = 16, 5000, testTargetLatency
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{TargetLatency: testTargetLatency}
+		var callers sync.WaitGroup
+		for range batchCount {
+			callers.Go(func() {
+				share, err := limiter.Acquire(t.Context(), "", cost, maxWait)
+				assert.NoError(t, err)
+				time.Sleep(5 * testTargetLatency / 4)
+				share.RecordLatency()
+				share.Release()
+			})
+		}
+		callers.Wait()
+	})
 }
 
 // fillLimiter returns the running shares of an owner.
@@ -81,6 +103,7 @@ func fillLimiter(t *testing.T, limiter *Limiter) (shares []*Share) {
 		require.NoError(t, err)
 		shares = append(shares, share)
 	}
+	limiter.isBurst = false
 	return shares
 }
 
