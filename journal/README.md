@@ -31,11 +31,13 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An agent accepted a credential that can write](bug-agent-accepted-a-credential-that-can-write.md)
 - [The agent answered 403 for its own certificate, and 503 on a half-closed connection](bug-agent-blamed-the-callers-token.md)
 - [The agent and a gateway disagreed on a secret that is not UTF-8](bug-agent-differs-for-a-secret-that-is-not-utf-8.md)
+- [The agent obtained no token through a load balancer](bug-agent-ignored-its-profile.md)
 - [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
 - [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
 - [`recovery approve` succeeded although a shard still waited](bug-approval-succeeded-without-a-shard.md)
 - [Archived bytes counted twice against the vault's space](bug-archived-bytes-counted-twice.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
+- [An overload of batches was never refused](bug-batch-overload-collapses-goodput.md)
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
 - [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
 - [A restore recreated deleted tokens of a blocked token's account](bug-block-recreated-sibling-tokens.md)
@@ -43,13 +45,16 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A restore brought back a blocked thief's undone tokens](bug-blocked-principals-writes-came-back.md)
 - [A store that was killed during the bootstrap left a shard waiting](bug-bootstrap-replica-from-a-contact.md)
 - [A brief delay moved a store's leaders, and balancing moved more](bug-brief-delay-moves-leaders.md)
+- [Reads of a bucket were sequential](bug-bucket-reads-were-sequential.md)
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
 - [One busy token filled its buffer of uses](bug-busy-token-filled-its-use-buffer.md)
 - [A CA bundle with a byte order mark lost its first CA](bug-ca-bundle-loses-a-ca.md)
+- [The charts refused zone labels, public issuers and larger volumes](bug-charts-refused-ordinary-setups.md)
 - [The Go client forgot a write whose outcome was unknown](bug-client-forgets-an-unknown-write.md)
 - [The Go client kept a rotated admin token for a request ID](bug-client-keeps-rotated-admin-token.md)
 - [The Go client's own limit refused revocations](bug-client-limit-refuses-revocations.md)
+- [The Go client retried the check of a quarantined token](bug-client-retried-a-quarantined-check.md)
 - [A step of the host's clock emptied the interval that a recovery may lose](bug-clock-step-emptied-the-loss-interval.md)
 - [After a corrected clock step, valid tokens counted as expired](bug-clock-step-expires-valid-tokens.md)
 - [A node whose log reader had ended died at the next failure of another](bug-closed-log-pipe-kills-node.md)
@@ -68,10 +73,12 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Copies took each other's images](bug-copies-took-each-others-images.md)
 - [A copy that was put back from a backup lacked later holds](bug-copy-from-a-backup-lacked-holds.md)
 - [A copy had a lost revocation after its one report](bug-copy-had-a-revocation-after-its-report.md)
+- [A copy with a gap approved undone writes](bug-copy-with-a-gap-approved-undone-writes.md)
 - [A crash after an epoch's image lost the stores' backlog](bug-crash-after-an-epochs-image-lost-the-backlog.md)
 - [A store in a crash loop was never replaced](bug-crash-loop-was-never-replaced.md)
 - [A damaged object in a bucket was never reported or repaired](bug-damaged-bucket-object.md)
 - [A flipped bit in metadata-applied stopped the intact replicas](bug-damaged-metadata-applied.md)
+- [One dead node of a divided copy blocked an acceptance](bug-dead-node-of-a-copy-blocked-an-acceptance.md)
 - [An import that had waited in a frozen gateway took effect](bug-delayed-import-takes-effect.md)
 - [A delayed attempt undid a later change of the membership](bug-delayed-operator-calls.md)
 - [A delayed attempt undid a later call on a federation rule](bug-delayed-rule-attempts.md)
@@ -85,6 +92,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
 - [A revocation by SHA-256 was acknowledged, and its native token stayed valid](bug-digest-revocation-after-a-refusal.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
+- [The vault's disk queue had no bound on a wait](bug-disk-queue-delayed-the-vault.md)
 - [A distant client abandoned every healthy gateway](bug-distant-client-abandoned-every-gateway.md)
 - [A divergence within one term was not reported](bug-divergence-within-a-term.md)
 - [A downgraded store revived tokens that were revoked by SHA-256](bug-downgraded-store-ignored-revocations.md)
@@ -100,6 +108,8 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
 - [A follower of the vault's events kept its expired certificate](bug-event-follower-kept-its-certificate.md)
+- [`vault events --limit` hid a temporary gap](bug-event-limit-hid-a-gap.md)
+- [A blocked thief's token came back once its issuance had expired](bug-expired-issuance-needed-no-acceptance.md)
 - [An expired token was valid after the clocks stepped forward](bug-expired-token-valid-after-a-clock-step.md)
 - [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
@@ -110,8 +120,11 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
 - [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
+- [A gateway that was replaced in another zone could not start again](bug-gateway-kept-its-previous-zone.md)
 - [A gateway kept loading from a store with a stalled disk](bug-gateway-loads-from-stalled-store.md)
 - [A graceful stop closed connections under a slow caller](bug-graceful-stop-test.md)
+- [A half-closed connection got 503 on every route but the checks](bug-half-closed-connection-got-503.md)
+- [The Go client's hedge could follow the check's timeout](bug-hedge-followed-the-check-timeout.md)
 - [Held issuances were repeated every 25 ms](bug-held-issuances-have-no-backoff.md)
 - [A hold's name could be a token](bug-hold-name-leaked-a-token.md)
 - [A holder's revocation of an invalid token looped or failed](bug-holder-revocation-of-invalid-token.md)
@@ -135,9 +148,11 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A kept enable made a recreated token valid](bug-kept-enable-with-recreated-token.md)
 - [A kept token regained a withdrawn scope](bug-kept-token-regained-a-scope.md)
 - [A document write during a restore revived a token whose parent was deleted](bug-kept-write-revived-a-child-token.md)
+- [Kept writes without a step](bug-kept-writes-without-a-step.md)
 - [A key rotation as root locked the vault node out of its keyring](bug-key-rotation-changed-the-owner.md)
 - [One lagging voter ended the wait of the others](bug-lagging-voter-ends-the-wait.md)
 - [One large entry stopped a vault copy on a slow link](bug-large-entry-stopped-a-slow-feed.md)
+- [The last uses of tokens had no limit on their memory](bug-last-uses-had-no-memory-limit.md)
 - [A manifest upload that completed after a restart stopped a shard](bug-late-manifest-stopped-archiving.md)
 - [Evidence of a later history stopped nobody](bug-later-history-is-ignored.md)
 - [A crash at the end of a joint configuration left a shard without a leader](bug-leaderless-after-joint-exit.md)
@@ -145,13 +160,17 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An answer from a lease depended on clocks](bug-leases-depend-on-clocks.md)
 - [A listing over about 390 shards never fitted the smallest budget](bug-listing-exceeds-the-smallest-budget.md)
 - [A store's failure ended a plan or approval](bug-live-rows-not-resumed.md)
+- [The simulation and `tessaly verify` had been loosened](bug-loosened-simulation.md)
+- [A lost manifest was blamed for an earlier gap](bug-lost-manifest-was-blamed-for-an-earlier-gap.md)
 - [A lost revocation covered a later token](bug-lost-revocation-covered-later-token.md)
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
 - [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
 - [A snapshot of a machine's memory skipped the cold-start wait](bug-memory-snapshot-skips-the-wait.md)
 - [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
 - [A merged rotation outlasted a restore](bug-merged-rotation-outlasted-a-restore.md)
+- [The middleware ended a TLS download late, and ran handlers that it could not watch](bug-middleware-timing-at-its-limits.md)
 - [The migration guide did not say that it omits tokens with null scopes](bug-migration-guide-omits-null-scopes.md)
+- [The writes of a thief's admin token counted as legitimate](bug-minted-admin-tokens-were-legitimate.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [A restore accepted a mistyped principal to block](bug-mistyped-block-was-accepted.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
@@ -181,8 +200,10 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
 - [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
 - [Later writes hid the rows that an image lacked](bug-overwritten-rows-hid-a-wrong-image.md)
+- [A leader matched its own proposal by length](bug-own-proposal-matched-by-length.md)
 - [A repeated revocation by secret was blocked by its own reservation](bug-own-reservation-blocks-repeated-revocation.md)
 - [A pause of the gateway counted as a check stream's backlog](bug-pause-counted-as-check-backlog.md)
+- [The backlog of a pause counted as an overload](bug-pause-started-an-overload.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
 - [A vault copy signed a gap as permanent although another copy had entries inside it](bug-permanent-gap-skips-run-of-another-copy.md)
@@ -196,16 +217,20 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Checks stopped with the leader while a replica moved](bug-probes-follow-the-placement.md)
 - [Other spellings of a path bypassed its scope](bug-proxy-paths-bypass-the-admin-scope.md)
 - [A quarantine let new tokens of older accounts pass](bug-quarantine-let-new-tokens-pass.md)
+- [A group without a quorum waited for a snapshot that could not end](bug-quorum-waited-for-one-snapshot.md)
 - [Rate and disk limits depended on one leader's memory](bug-rate-limits-depended-on-one-leader.md)
 - [Repeated reboots made an intact disk count as older](bug-reboots-make-disk-older.md)
 - [A rebuild admitted a node that reports revoked tokens as valid](bug-rebuild-admitted-an-earlier-release.md)
+- [A rebuild dropped entries without an image](bug-rebuild-dropped-entries-without-an-image.md)
 - [A rebuild that met an unreadable segment forgot request IDs](bug-rebuild-forgot-request-ids.md)
 - [After a rebuild, a rejected rotation revoked its token](bug-rebuild-rejected-a-rotation.md)
 - [A rebuild took an unchecked image](bug-rebuild-took-an-unchecked-image.md)
+- [Reconnecting callers collapsed an overloaded gateway](bug-reconnects-collapsed-an-overloaded-gateway.md)
 - [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
 - [A recreated parent gave its child a scope of a kept write](bug-recreated-parent-gains-a-kept-scope.md)
 - [The cost of a refill grew with the square of the epochs](bug-refill-cost-grew-with-the-square-of-the-epochs.md)
 - [The refill of one shard delayed the others](bug-refill-of-one-shard-delayed-the-others.md)
+- [A refill skipped a run of entries inside an epoch boundary](bug-refill-skipped-a-run-inside-a-boundary.md)
 - [An empty copy never refilled a history larger than its data directory](bug-refill-staged-the-whole-history.md)
 - [An empty copy archived no new write until it had every epoch](bug-refill-took-the-newest-epoch-last.md)
 - [A refilled copy expires late](bug-refilled-copy-expires-late.md)
@@ -235,10 +260,13 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A repeated issuance escaped the revocation of its account's tokens](bug-repeated-issuance-escaped-revocation.md)
 - [A repeated recovery call took a re-forming shard for a lost one](bug-repeated-recovery-call-saw-no-state.md)
 - [The repeat of a revocation stayed unknown after it had revoked the token](bug-repeated-revocation-stayed-unknown.md)
+- [The repeat of an interrupted rule revocation revoked the successor](bug-repeated-rule-revocation-took-the-successor.md)
 - [Repeats of a withdrawal starved an admin token that was valid again](bug-repeated-withdrawal-starves-admin-token.md)
 - [A replaced machine sent nothing to its replacement](bug-replaced-machine-missed-its-replacement.md)
 - [A replaced machine evicted its replacement](bug-replaced-machine-returns.md)
+- [An object that was put back from a backup lacked its legal hold](bug-replaced-object-lacked-its-legal-hold.md)
 - [An abandoned replica revoked a restored token](bug-replica-revoked-a-restored-token.md)
+- [Replicas never returned to a fourth zone](bug-replicas-stayed-out-of-a-zone.md)
 - [Opening an epoch stopped the checks of a recovered shard](bug-report-used-the-abandoned-watermark.md)
 - [A reused request ID was executed after a pause of one gateway](bug-request-id-lookup-asked-no-store.md)
 - [A reused request ID was executed after a pause of a node that is gateway and store](bug-request-id-lookup-trusted-the-local-store.md)
@@ -252,6 +280,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A restore was quadratic in an account's principals](bug-restore-quadratic-in-principals.md)
 - [A refused restore blamed the vault's copies for the stores' release](bug-restore-refusal-blamed-the-copies.md)
 - [A restore removed the replacement of a token of the target time](bug-restore-removed-a-legitimate-replacement.md)
+- [A restore removed the replacement of a token that was imported after its fence](bug-restore-removed-an-imports-replacement.md)
 - [A restore removed a token that was imported after its fence](bug-restore-removed-later-import.md)
 - [A restore rewrote its whole report in every entry](bug-restore-rewrote-its-report.md)
 - [On a low disk, a restore waited for space that only its own end freed](bug-restore-waited-for-its-own-space.md)
@@ -267,9 +296,11 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A list of revocations came from a lagging copy](bug-revocations-from-a-lagging-copy.md)
 - [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
+- [A rolled-back shard took writes, served stale reads and won a recovery](bug-rolled-back-shard-took-writes.md)
 - [A token that was rotated during a restore regained a withdrawn scope](bug-rotation-during-restore-regains-scope.md)
 - [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
 - [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
+- [A valid JWT got 400 while the rule that allows it had no keys](bug-rule-without-keys-gave-a-refusal.md)
 - [A change of its account's scopes gave an admin token a new history quota](bug-scope-change-resets-history-quota.md)
 - [A seal resumed the history that a recovery had abandoned](bug-seal-outlived-a-recovery.md)
 - [A second acceptance skipped the revocations that the first recovery lost](bug-second-acceptance-skipped-revocations.md)
@@ -282,7 +313,12 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A recovered shard lacked a revocation that the other shards had](bug-shared-revocation-lost-on-one-shard.md)
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
 - [The simulation failed at random](bug-simulation-false-alarms.md)
+- [A single check waited for a turn of every busy stream](bug-single-check-waited-for-every-stream.md)
 - [A forced recovery copied too much, from too few stores](bug-slow-forced-recovery.md)
+- [A store with slow links blocked every move](bug-slow-learner-blocked-moves.md)
+- [Listings that did not follow their results](bug-slow-listings.md)
+- [An orderly reboot beside a voter with slow links stopped the cluster](bug-slow-voter-prevented-a-seal.md)
+- [A small gateway's index could exhaust the memory of its store](bug-small-gateway-exhausted-its-memory.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A snapshot replaced the only intact replica](bug-snapshot-replaced-the-intact-replica.md)
 - [A returning store's snapshots filled its disk](bug-snapshots-took-the-disk-reserve.md)
@@ -290,6 +326,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A plan without the cluster hid a gap](bug-stale-plan-hid-a-gap.md)
 - [A stale read had no bound after the clocks were corrected](bug-stale-read-after-clock-correction.md)
 - [A delayed stop announcement could leave a running peer marked as stopped](bug-stale-stop-announcement-raced-a-health-report.md)
+- [Stalled check streams held their results outside the budget](bug-stalled-check-streams-held-their-results.md)
 - [One copy's stalled bucket blocked every restore](bug-stalled-copy-blocked-restores.md)
 - [A node whose log was not read stopped working](bug-stalled-log-blocks-node.md)
 - [A stalled refill delayed lost revocations](bug-stalled-refill-delayed-revocations.md)
@@ -300,6 +337,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A voter without progress never counted as failed](bug-stalled-voter.md)
 - [The client probed its standby once](bug-standby-probed-once.md)
 - [A starting vault node planned only some shards](bug-starting-vault-node-listed-some-shards.md)
+- [The status showed a drain that had been cancelled](bug-status-showed-an-earlier-drain.md)
 - [A learner on a full store kept every other learner from voting](bug-stuck-learner-blocked-promotion.md)
 - [A superseded process reported a revoked token as valid](bug-superseded-process-answers.md)
 - [The `survives` line promised a failure that stopped the cluster](bug-survives-line.md)
@@ -320,6 +358,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
 - [Unicode letter case bypassed the admin scope](bug-unicode-case-bypassed-the-admin-scope.md)
+- [`tessaly verify` timed out on a correct history](bug-unknown-issues-exhausted-the-search.md)
 - [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)
 - [An unreadable approval stopped a vault node's start](bug-unreadable-approval-stopped-the-vault.md)
 - [An unreadable sector blocked a revocation](bug-unreadable-sector-blocks-revocation.md)
@@ -331,13 +370,17 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [The vault's index ignored the minimum free space](bug-vault-index-ignored-the-minimum-space.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
+- [A vault node did not start on a full disk](bug-vault-node-did-not-start-on-a-full-disk.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
+- [A manual verification blocked backfills, images and expiry](bug-verification-blocked-maintenance.md)
+- [A verification hung on a stalled copy](bug-verification-hung-on-a-stalled-copy.md)
 - [A verification passed with a lost segment](bug-verification-passed-with-a-lost-segment.md)
 - [`verify` misjudged expiry after a step of the machine's clock](bug-verify-misjudged-expiry-after-a-clock-step.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
 - [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
 - [A withdrawn signing key obtained tokens](bug-withdrawn-signing-key.md)
+- [A flood of single writes caused elections](bug-write-flood-causes-elections.md)
 - [Each default rotation lost the previous write's latency](bug-write-latency-shortens-rotated-lifetime.md)
 - [The comparison across a gap misjudged images](bug-wrong-image-before-a-recovery.md)
 - [A wrong image was confirmed by a copy of itself](bug-wrong-image-confirmed-itself.md)
