@@ -45,3 +45,6 @@ The same review found the opposite fault: batches of small steps were never refu
 **Tests.** `TestRestoreOnALowDiskShrinksTheTokensOfAGrowingAccount` runs processes, and `TestEarlyPassShrinksTokenDocumentsBehindStepsThatNeedSpace` compares the report with that of an ordinary job.
 
 **Cost.** After an early pass, a client's write that gives a token its target document is no longer listed as kept.
+
+**A fault of the last fix.** CI's `TestRestoreFreesTheSpaceOfFullDisks` then hung: below an eighth of the minimum, the steps at the cursor were refused even if they only removed records.
+Such a request may use the whole reserve again.

@@ -80,13 +80,16 @@ func (s *Store) checkRestoreReserve(request *nodepb.ApplyRestoreStepsRequest) er
 	return nil
 }
 
-// classifyRestoreDiskUse never refuses the small steps of an early pass, which remove or shrink records. Millions of other small
-// steps could fill the disk.
+// classifyRestoreDiskUse never refuses removals, or the small steps of an early pass, which remove or shrink records. Millions of
+// other small steps could fill the disk.
 func classifyRestoreDiskUse(request *nodepb.ApplyRestoreStepsRequest) DiskUse {
 	isEarly := request.GetEarlyPass() != nil
 	isSmall := request.SizeVT() <= registry.MaxSmallStepBytes*max(len(request.GetSteps())+len(request.GetEarlyPass().GetObsoleteDocuments()), 1)
+	addsRows := slices.ContainsFunc(request.GetSteps(), func(step *nodepb.RestoreStep) bool {
+		return step.GetRestoreToken() != nil || step.GetRestoreAccount().GetRow() != nil
+	})
 	switch {
-	case isEarly && isSmall:
+	case isSmall && (isEarly || !addsRows):
 		return DiskUseWholeReserve
 	case isEarly || isSmall:
 		return DiskUseMostOfReserve
