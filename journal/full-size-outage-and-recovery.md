@@ -35,5 +35,5 @@ The three surviving stores were the source of eight shards each, and their memor
 
 ## 400 GB
 
-**Question.** This design has never held the brief's 400 GB. Does it restore 40 GB in 120 s with a complete comparison, lose a zone and replace a store at that size?
+**Question.** This design has never held the target of 400 GB. Does it restore 40 GB in 120 s with a complete comparison, lose a zone and replace a store at that size?
 The disks decide the machines' number: six voters need about 700 GB.

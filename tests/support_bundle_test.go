@@ -16,11 +16,12 @@ func TestSupportBundleHasEveryRunningNodeAndNoSecret(t *testing.T) {
 	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
 	issued, path := c.createAccountWithToken(ledgerAccount), filepath.Join(t.TempDir(), "support.zip")
 	c.requireValid(issued.Token)
-	require.NoError(t, c.KillNodes("c1"))
+	require.NoError(t, c.KillNodes("c1", "vault-c"))
 	var output struct{ Problems []string }
 	c.runner.decodeJSON(&output, exitSuccess, "cluster", "support-bundle", path, "--cpu-duration", "1s")
-	require.Len(t, output.Problems, 4)
+	require.Len(t, output.Problems, 5)
 	require.Contains(t, output.Problems[0], "nodes/c1/")
+	require.Contains(t, output.Problems[4], "vault copy zone-c")
 
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)

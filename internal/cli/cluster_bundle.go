@@ -154,7 +154,13 @@ func (b *supportBundle) collectVaultStatus(ctx context.Context, app *application
 		return
 	}
 	defer vault.Close()
-	b.addJSON("vault-status.json", convertAll(callVaultCopies(ctx, vault, getVaultStatus), newVaultCopyOutput))
+	results := callVaultCopies(ctx, vault, getVaultStatus)
+	for _, result := range results {
+		if result.err != nil {
+			b.addFile("vault copy "+result.copyName, nil, result.err)
+		}
+	}
+	b.addJSON("vault-status.json", convertAll(results, newVaultCopyOutput))
 }
 
 func (b *supportBundle) addJSON(name string, document any) {

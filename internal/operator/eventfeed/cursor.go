@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 const cursorLayout = "ev1-%d-%d-%d"
@@ -15,8 +16,9 @@ type Cursor struct {
 	Shard, Index uint32
 }
 
-// ParseCursor is the inverse of Cursor.String.
+// ParseCursor is the inverse of Cursor.String. It ignores surrounding white space, such as the CR of a saved file.
 func ParseCursor(text string) (cursor Cursor, err error) {
+	text = strings.TrimSpace(text)
 	if _, err := fmt.Sscanf(text, cursorLayout, &cursor.CommitTime, &cursor.Shard, &cursor.Index); err != nil || cursor.CommitTime < 0 || cursor.String() != text {
 		return Cursor{}, errors.New("expected the cursor of an event, as in ev1-1799531968000000000-3-1")
 	}

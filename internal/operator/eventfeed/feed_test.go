@@ -163,6 +163,12 @@ func TestRefusalEndsTheFeed(t *testing.T) {
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 
+func TestCursorMayEndInWhiteSpace(t *testing.T) {
+	cursor, err := ParseCursor("ev1-1-2-3 \r")
+	require.NoError(t, err)
+	require.Equal(t, Cursor{CommitTime: 1, Shard: 2, Index: 3}, cursor)
+}
+
 func TestMalformedCursorsAreRefused(t *testing.T) {
 	for _, text := range []string{"", "1-2-3", "ev1-1-2", "ev1--1-2-3", "ev1-1-2-3x", "ev1-01-2-3"} {
 		_, err := ParseCursor(text)
