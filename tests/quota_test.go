@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -175,7 +176,17 @@ func TestWriterCannotExhaustTheMemoryOfTheSmallestGateway(t *testing.T) {
 	}
 	requireUnloaded()
 	require.NoError(t, c.KillNodes("c1"))
+	earlierLog, err := os.ReadFile(c.getNode("c1").LogFile)
+	require.NoError(t, err)
 	c.startNodes("c1")
+	// A replica that lags may send a smaller snapshot. The load of all 10,000 tokens must stop at the limit.
+	c.waitUntil(func() error {
+		log, err := os.ReadFile(c.getNode("c1").LogFile)
+		require.NoError(t, err)
+		laterLog := string(log[len(earlierLog):])
+		require.NotRegexp(t, `loaded validity snapshot.* token_count=\d{5}`, laterLog)
+		return expectTrue(strings.Contains(laterLog, "not serving a shard"), "log=%s, expected a stopped load", laterLog)
+	})
 	requireUnloaded()
 	// Its store still serves.
 	c.pinLeader(account, "c1")

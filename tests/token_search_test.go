@@ -3,6 +3,8 @@ package tests
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -116,11 +118,25 @@ func TestLastUseTellsUnusedFromUnknown(t *testing.T) {
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	waitForUses("used", "used", "unknown")
 	c.createAccountWithToken("later")
-	c.waitUntil(func() error {
-		later := c.commitWrite(client.IssueToken{Account: "later"})
+	var later client.WriteResult
+	checkLaterUse := func(expected string) error {
 		actual := runner.listTokens("later")[later.TokenID].LastUse
-		return expectTrue(actual == "unused", "last_use=%s of a token from after the crash", actual)
+		return expectTrue(actual == expected, "last_use=%s of a token from after the crash, expected %s", actual, expected)
+	}
+	c.waitUntil(func() error {
+		later = c.commitWrite(client.IssueToken{Account: "later"})
+		return checkLaterUse("unused")
 	})
+
+	// A majority of the stores loses its files.
+	for _, name := range []string{"a1", "b1"} {
+		require.NoError(t, c.StopNodes(name))
+		require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "last-use")))
+		c.startNodes(name)
+		require.NoError(t, c.WaitUntilReady(c.ctx))
+	}
+	c.waitUntil(func() error { return checkLaterUse("unknown") })
+	waitForUses("used", "used", "unknown")
 	page, err := callUntilAnswered(c, func() (*tessalyv1.ListTokensResponse, error) {
 		return tessalyv1.NewRegistryServiceClient(c.dialGateway("c1")).SearchTokens(c.ctx,
 			&tessalyv1.SearchTokensRequest{Account: ledgerAccount, UnusedFor: durationpb.New(time.Since(unused.CommitTime))})

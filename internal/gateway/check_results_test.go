@@ -94,6 +94,7 @@ func TestResultsBeyondTheBudgetAreRefusals(t *testing.T) {
 	stream.isSendPosted = true
 	require.NoError(t, stream.authorizeBatch(stream.buildBatch(arrival, tokens)))
 	stream.queueBatch(queuedBatch{batch: stream.buildBatch(arrival, tokens)})
+	require.Zero(t, len(stream.queued), "queued batches beyond the budget")
 	stream.sendDelayedResults()
 	require.Zero(t, output.validCount.Load())
 	require.EqualValues(t, 2*len(tokens), output.resultCount.Load())

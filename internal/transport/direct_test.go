@@ -206,6 +206,33 @@ func TestDirectStreamEndsAtBothEnds(t *testing.T) {
 	}
 }
 
+// The other end reads the probes of the one that does not receive, so only the latter's own silence timeout can end the stream.
+func TestEachEndOfADirectStreamHasASilenceTimeout(t *testing.T) {
+	t.Parallel()
+	for _, silentEnd := range []string{"client", "server"} {
+		t.Run(silentEnd, func(t *testing.T) {
+			t.Parallel()
+			cluster, listener := pkitest.NewCluster(t), listenLocally(t)
+			serveHandler(t, cluster.IssueCredentials(t, serverIdentity), listener, func(stream grpc.ServerStream) error {
+				if silentEnd == "client" {
+					return echoMessages(stream)
+				}
+				<-stream.Context().Done()
+				return stream.Context().Err()
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			stream := openDirectStream(ctx, t, dialServer(t, cluster.IssueCredentials(t, callerIdentity), listener))
+			if silentEnd == "client" {
+				<-stream.Context().Done()
+			} else {
+				require.Error(t, stream.RecvMsg(new(wrapperspb.BytesValue)))
+			}
+			require.NoError(t, ctx.Err())
+		})
+	}
+}
+
 func TestIdleDirectStreamStaysOpen(t *testing.T) {
 	t.Parallel()
 	cluster, listener := pkitest.NewCluster(t), listenLocally(t)

@@ -50,9 +50,19 @@ func (f *fixture) applySteps(jobID string, steps ...*nodepb.RestoreStep) *nodepb
 	for _, mutation := range outcome.Mutations {
 		kind := logentry.KindOf(mutation.GetKey())
 		require.True(f.t, kind.IsRestorable() || kind == logentry.KindDeletedAccount || kind == logentry.KindRecreatedAccount || kind == logentry.KindFormerAdmin || kind == logentry.KindRestoreJob || kind == logentry.KindFencedWrite ||
-			kind == logentry.KindRuleList || kind == logentry.KindRequest && mutation.GetType() == logentry.MutationType_MUTATION_TYPE_DELETE, "kind=%#x", kind)
+			kind == logentry.KindRuleList || f.deletesNameClaim(mutation), "kind=%#x", kind)
 	}
 	return f.commitRestoreCall(outcome, err)
+}
+
+// deletesNameClaim reports whether mutation deletes the claim of a rule's name, which is a request row with only a commit time.
+func (f *fixture) deletesNameClaim(mutation *logentry.Mutation) bool {
+	if logentry.KindOf(mutation.GetKey()) != logentry.KindRequest || mutation.GetType() != logentry.MutationType_MUTATION_TYPE_DELETE {
+		return false
+	}
+	row := new(logentry.RequestRow)
+	require.NoError(f.t, row.UnmarshalVT(f.Rows[string(mutation.GetKey())]))
+	return proto.Equal(row, &logentry.RequestRow{CommitTime: row.GetCommitTime()})
 }
 
 func (f *fixture) finishJob(jobID string) *nodepb.RestoreJobsResponse {

@@ -155,6 +155,18 @@ func TestFullDiskStopsIngestAndKeepsHistory(t *testing.T) {
 	f.requireState(1)
 	require.EqualValues(t, 10, f.shard.GetHead().GetSequence())
 
+	// The index's reserve changes in the background, so an attempt counts only if it was the same before and after.
+	appendNothing := func(missingBytes uint64) error {
+		for {
+			requiredBytes := f.archive.ComputeRequiredFreeBytes()
+			disk.freeBytes.Store(requiredBytes - missingBytes)
+			if err := f.shard.Append(t.Context(), nil); f.archive.ComputeRequiredFreeBytes() == requiredBytes {
+				return err
+			}
+		}
+	}
+	require.ErrorIs(t, appendNothing(1), history.ErrDiskFull)
+	require.NoError(t, appendNothing(0))
 	disk.freeBytes.Store(1 << 30)
 	require.NoError(t, f.shard.Append(t.Context(), entries))
 }
