@@ -2,7 +2,7 @@
 
 A language model that wrote none of this code read each hunk that removes or alters a line of a test, a checker or the simulation, from 61c3ceb4 through LASTCOMMIT. It asked whether the test is as
 strict as before, follows an intended change, or is looser. It read the differences between 61c3ceb4, f6611218 and the end. A test that was both added and changed between two of them was only screened for removed
-assertions, by a script. The review found no product bug.
+assertions, by a script. The review found no wrong answer or loss.
 
 ## Made strict again
 
@@ -11,11 +11,16 @@ assertions, by a script. The review found no product bug.
 | `TestFullDiskStopsIngestAndKeepsHistory` | Ingest resumed at 1 GiB instead of at the limit. | It stops one byte below `ComputeRequiredFreeBytes`, and runs at it. | `<=` for `<` |
 | The fixture's `applySteps` | A restore step could delete any request row, after which a repeat would apply twice. | It may delete only the claim of a rule's name. | Not run |
 | `TestLastUseTellsUnusedFromUnknown` | A majority of the stores no longer lost its files. | That step follows the crashes. | Not run |
+| `TestBatchKeepsTheTurnThatItTookUndecoded` | It no longer counted the admitted batches, or required that a finished one returns its share. | Two bursts of exactly eight. | No `Release` |
+| `TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation` | Its bound had grown by half a batch, and the callers no longer started together. | The bound is 1.5 s again. `TestLatencyReturnsToTheTargetAfterABurst` starts them together. | Not run |
 | `TestEachEndOfADirectStreamHasASilenceTimeout`, new | The tests of shared links made the timeout a field of each end. The package passed with either default at an hour or more, since the other end closed. | Each end must time out alone. | Either default raised |
 | `TestLateTickKeepsTheBacklogOfAPauseFromBeingRefused`, new | The tests of pauses call `ObservePause` themselves. | The gateway's tick must report the pause. | No call in `tick` |
 | `TestRestoreToALostHistoryReappliesItsRevocation`, new | No process test had a restore that itself reapplies a revocation. | See below. | No `sendLostRevocations` |
 
-That path is reachable on processes. After a rollback, the recovery's merge lowers a lost revocation of a name below the tokens that were issued since. A restore to a time in the lost history sends it again with its
+The test of the overload also failed 3 of about 2,000 runs, with a latency of 2.5 s. The second batch had overtaken the first, whose latency the limiter then took for that of an idle cluster. That doubled the target for the
+whole overload. The limiter still does so, and the test now orders the two batches. It then passed 2,083 of 2,083 runs. No second reader has read that change.
+
+A restore that reapplies a revocation is reachable on processes. After a rollback, the recovery's merge lowers a lost revocation of a name below the tokens that were issued since. A restore to a time in the lost history sends it again with its
 original sequence, and reports `revocations_reapplied=1`. The test first expected a token of the lost history to return as revoked. It stays unknown, as [documented](../docs/semantics.md): the live cluster has no record of its issuance.
 
 ## Tests that had never been seen to fail
@@ -23,7 +28,7 @@ original sequence, and reports `revocations_reapplied=1`. The test first expecte
 | Fix | Mutants | Result |
 |---|---|---|
 | Stalled check streams | No queue. No charge for a batch's results, a delayed result, or a queued batch. | The last passed, because the later charge for its results refused the batch too. The test now requires an empty queue. |
-| The small gateway | No unloading. No limit on a load. | The second passed, because the next tick unloaded the index. The test now forbids a complete load. |
+| The small gateway | No unloading. No limit on a load. | The first never gets past its wait. The second passed, because the next tick unloaded the index. The test now forbids a complete load. |
 | Quarantined checks | No flag for a token, an imported secret, or the caller. The client ignores it. | All four fail. |
 | Handshakes | Oldest first. No share. The overload never ends. | All three fail. |
 | The proposal cache | A match by length. | It fails. |
@@ -36,7 +41,7 @@ original sequence, and reports `revocations_reapplied=1`. The test first expecte
 | Silence timeout of the shared-link tests | They are about order. A blocked handler's stream can no longer end by silence, which makes that test stricter. |
 | Pauses, fairness and pipelining | The 5 s pause, the pause during a wait, the minute of pipelining and the share of single checks are back, on the shedder and the poller's queue. |
 | `fillIndex`, from 60 to 50 batches | It still exceeds three quarters of the limit. The test of the smallest gateway writes twice that, and so covers issuance beyond the limit. |
-| The cold-start fixture and its mutants | The wait now also refuses writes and has no timeout. Its eight mutants have become over 25. |
+| The cold-start fixture and its mutants | The wait now also refuses writes and has no timeout. Its eight mutants have become over 20. |
 | `TestVerifyMergesHistoriesOfAnExistingCluster` | Every recording must pass when merged. Only the negative control gets up to three, and it must still fail. |
 | The repeats of unit mutants | They were removed again. The mutant that needed them is back in the simulation. |
 | `workload/adminrace.go`, `admin_revocation`, the search's later start of an unanswered issuance | They add checks, excuse less, and allow fewer orders. |
@@ -50,6 +55,7 @@ original sequence, and reports `revocations_reapplied=1`. The test first expecte
 | Test | What it does not catch | Why it stays |
 |---|---|---|
 | `TestGracefulStopFailsNoHTTPRequest` | A request that crosses the close of a connection idle for 700 ms, or one reset in the accept queue. | No server can prevent either. It now also counts each early close of HTTP/1.1. |
+| `TestExcessBatchesFailUnsentInsteadOfTimingOut`, `TestLatencyReturnsToTheTargetAfterABurst` | A burst before the client's first result, and the first 20 s after a burst instead of 10 s. The modeled latency reaches 6.6 s there. | An idle limiter [admits a burst](batch-admission.md), and the mock shards refuse nothing. |
 | `TestOrderlyRebootBesideSlowLinksNeedsOnlyTheWitness` | It has one reboot instead of three. | It asserts the condition for the witness's own seal instead. |
 | `TestVaultVerifyAndKeyCommands`, `damageCopy` | A verification that reports damage for up to a minute after the refill, or omits the newest segment before it. | Both race with the refill. |
 | `TestLargestRequirementsFitTheirMessages`, `TestRestoreReturnsEveryStoredFormatAndSize`, the connection of `verify` | Slowness: their timeouts are longer. | They assert no duration. |

@@ -33,7 +33,18 @@ func (s *serialServer) runBatch(duration time.Duration) {
 }
 
 func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testing.T) {
-	const callerCount, settleTime, duration = 200, 10 * time.Second, 30 * time.Second
+	checkOverload(t, false, 10*time.Second)
+}
+
+// The server refuses nothing, so the limiter must first wait for the batches of the burst.
+func TestLatencyReturnsToTheTargetAfterABurst(t *testing.T) {
+	checkOverload(t, true, 20*time.Second)
+}
+
+// checkOverload measures for 20 s after settleTime. Unless isBurst is set, most callers start after the first result.
+func checkOverload(t *testing.T, isBurst bool, settleTime time.Duration) {
+	const callerCount = 200
+	duration := settleTime + 20*time.Second
 	for _, test := range []struct {
 		cost        int
 		serviceTime time.Duration
@@ -46,7 +57,10 @@ func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testin
 			var maxLatency time.Duration
 			committedCount, refusedCount := 0, 0
 			for index := range callerCount {
-				if index == minRunningCount {
+				if index == 1 {
+					// The latency of a first batch that another overtakes would double the target.
+					synctest.Wait()
+				} else if index == minRunningCount && !isBurst {
 					// Before the first result, only a shard's refusal bounds the queue, and this server has none.
 					time.Sleep(test.serviceTime + replyDelay + time.Millisecond)
 				}
@@ -71,7 +85,7 @@ func TestOverloadKeepsTheThroughputAndTheLatencyAtAnyCostOfAnOperation(t *testin
 			}
 			callers.Wait()
 			assert.GreaterOrEqual(t, committedCount, int((duration-settleTime)/test.serviceTime)-1, "%+v", test)
-			assert.LessOrEqual(t, maxLatency, 3*testTargetLatency/2+test.serviceTime/2, "%+v", test)
+			assert.LessOrEqual(t, maxLatency, 3*testTargetLatency/2, "%+v", test)
 			assert.Positive(t, refusedCount, "%+v", test)
 			assert.Empty(t, limiter.owners)
 		})

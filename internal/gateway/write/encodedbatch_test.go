@@ -67,15 +67,22 @@ func TestBatchKeepsTheTurnThatItTookUndecoded(t *testing.T) {
 			ctx, admit := writer.BeginBatch(context.WithValue(t.Context(), connlimit.ChargeKey{}, charge), ProtobufEncoding)
 			return ctx, admit(batch, encoded)
 		}
-		admitted, err := beginBatch()
-		require.NoError(t, err)
-		for err == nil {
+		// The second burst is as large only if the finished batches have returned their shares.
+		const burstCount = 8
+		for range 2 {
+			var turns []context.Context
+			for range burstCount {
+				admitted, err := beginBatch()
+				require.NoError(t, err)
+				turns = append(turns, admitted)
+			}
 			_, err = beginBatch()
+			require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, apierror.ReasonOf(err))
+			for _, admitted := range turns {
+				_, err = writer.buildRequest(&nodepb.Principal{Operator: true}, writer.stampWrite(0)).WriteBatch(admitted, batch)
+				require.NoError(t, err)
+			}
 		}
-		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, apierror.ReasonOf(err))
-
-		_, err = writer.buildRequest(&nodepb.Principal{Operator: true}, writer.stampWrite(0)).WriteBatch(admitted, batch)
-		require.NoError(t, err)
 	})
 }
 
