@@ -40,6 +40,7 @@ type follower struct {
 	lastGapCount       int
 	// differingStores maps two stores' sorted names to the monotonic time before which no image is taken from them.
 	differingStores sync.Map
+	slowSources     slowSources
 	// needsFinalization asks the task that extends the head to finalize it early.
 	needsFinalization atomic.Bool
 	// nextSkipTime belongs to the task that extends the head.
@@ -169,7 +170,7 @@ func (f *follower) followStream(ctx context.Context, source entrySource, request
 	if request.GetSkipsMissingEntries() {
 		appendEntries = f.appendAfterGap
 	}
-	for entries, err := range pullFrames(ctx, source, request, f.options.FlushInterval, f.shard.GetAppendRequests()) {
+	for entries, err := range f.pullMeteredFrames(ctx, source, request, f.shard.GetAppendRequests()) {
 		if err == nil && source.isPeer && f.startsDistantHistory(entries) {
 			return f.shard.Append(ctx, entries[:1])
 		}
@@ -221,7 +222,7 @@ func (f *follower) isEpochRequested() bool {
 }
 
 func (f *follower) findPreferredStore() *Store {
-	if replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber()); len(replicas) > 0 {
+	if replicas, _ := f.listReplicas(); len(replicas) > 0 {
 		return replicas[0].Store
 	}
 	return nil
@@ -230,18 +231,20 @@ func (f *follower) findPreferredStore() *Store {
 // listSources returns the stores, best first, then the other copies. complete reports that no store or copy
 // is left out.
 func (f *follower) listSources() (sources []entrySource, complete bool) {
-	replicas, complete := f.options.Stores.ListReplicas(f.shard.GetNumber())
-	for _, replica := range replicas {
-		sources = append(sources, newStoreSource(replica))
+	replicas, complete := f.listReplicas()
+	for index, replica := range replicas {
+		source := newStoreSource(replica)
+		source.alternatives = listStoreIDs(replicas[index+1:], func(Replica) bool { return true })
+		sources = append(sources, source)
 	}
 	peers, allPeers := f.listPeers()
-	for _, peer := range peers {
-		sources = append(sources, entrySource{name: peer.Name, isPeer: true, client: peer.Client})
+	for index, peer := range peers {
+		sources = append(sources, entrySource{name: peer.Name, isPeer: true, client: peer.Client, alternatives: listPeerIDs(peers[index+1:])})
 	}
 	return sources, complete && allPeers
 }
 
-// listPeers leaves out the copies whose history contradicts this one.
+// listPeers leaves out the copies whose history contradicts this one, and returns the slow ones last.
 func (f *follower) listPeers() (peers []Peer, complete bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -253,6 +256,7 @@ func (f *follower) listPeers() (peers []Peer, complete bool) {
 			peers = append(peers, peer)
 		}
 	}
+	sortByRate(f, peers, Peer.getID)
 	return peers, complete
 }
 

@@ -213,7 +213,7 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 	if request.GetRequiredSequence() != 0 {
 		err = f.backfillEnd(ctx, gap, source, proto.CloneOf(request))
 	} else {
-		err = f.shard.Backfill(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
+		err = f.shard.Backfill(ctx, gap.After.GetSequence(), f.pullMeteredFrames(ctx, source, request, nil))
 	}
 	switch {
 	case errors.Is(err, history.ErrIncompleteRun):
@@ -238,7 +238,7 @@ func (f *follower) backfillFromSource(ctx context.Context, gap history.Gap, sour
 // So a long gap is filled backwards, in parts that each end at an archived hash.
 func (f *follower) backfillEnd(ctx context.Context, gap history.Gap, source entrySource, request *nodepb.PullEntriesRequest) error {
 	for {
-		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), pullFrames(ctx, source, request, f.options.FlushInterval, nil))
+		err := f.shard.BackfillEnd(ctx, gap.After.GetSequence(), f.pullMeteredFrames(ctx, source, request, nil))
 		limit, isLimit := errors.AsType[*history.StagingLimitError](err)
 		if !isLimit {
 			return err
@@ -256,9 +256,11 @@ func (f *follower) buildImageRequest(first, last uint64) *vaultpb.ReadImageReque
 // pullPeerImage passes another copy's state to store. allLack reports that every copy answered that it has none.
 func (f *follower) pullPeerImage(ctx context.Context, request *vaultpb.ReadImageRequest, store imageStoreFunc) (added, allLack bool, err error) {
 	peers, allLack := f.listPeers()
-	for _, peer := range peers {
-		err := peer.pullImage(ctx, request, store)
-		if err == nil || !isSourceFailure(err) {
+	for index, peer := range peers {
+		err := peer.pullImage(ctx, request, f.meterImage(peer.getID(), listPeerIDs(peers[index+1:]), store))
+		if errors.Is(err, errSlowSource) {
+			return f.pullPeerImage(ctx, request, store) // The slow copy now ranks later, and is tried again if the others fail.
+		} else if err == nil || !isSourceFailure(err) {
 			return err == nil, false, err
 		}
 		allLack = allLack && isOutOfRange(err)

@@ -68,7 +68,7 @@ func TestEndOfAGapThatExceedsTheDataDirectoryIsBackfilled(t *testing.T) {
 	shard := historytest.OpenArchive(t, options, 1).ListShards()[0]
 	require.NoError(t, shard.AddHeadImage(t.Context(), historytest.NewCheckedImage(log.GetHead(), func(yield func([]*logentry.Row, error) bool) { yield(log.ComputeRows(entryCount), nil) })))
 
-	f := newFollower(&Options{Clock: options.Clock, Logger: options.Logger, FlushInterval: time.Hour}, shard)
+	f := newFollower(&Options{Stores: new(Stores), Clock: options.Clock, Logger: options.Logger, FlushInterval: time.Hour}, shard)
 	for gap := shard.ListGaps()[0]; gap.Last.GetSequence() > 1; gap = shard.ListGaps()[0] {
 		request := &nodepb.PullEntriesRequest{FirstSequence: 1, RequiredSequence: gap.Last.GetSequence()}
 		changed, _, err := f.backfillFromSource(t.Context(), gap, entrySource{isPeer: true, client: truncatedLogClient{log}}, request)

@@ -42,7 +42,13 @@ type entrySource struct {
 	client        interface {
 		PullEntries(context.Context, *nodepb.PullEntriesRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodepb.EntryBatch], error)
 	}
+	// alternatives are the sources of the same type that the caller has yet to try.
+	alternatives []sourceID
+	// meterBatches wraps the stream of pullFrames, and may be nil.
+	meterBatches func(entryBatches) entryBatches
 }
+
+type entryBatches = iter.Seq2[*nodepb.EntryBatch, error]
 
 func newStoreSource(replica Replica) entrySource {
 	return entrySource{name: replica.Store.Name, applied: replica.GetApplied(), firstSequence: replica.GetFirstSequence(), client: replica.Store.feed}
@@ -140,9 +146,13 @@ func pullFrames(ctx context.Context, source entrySource, request *nodepb.PullEnt
 		var receiveErr error
 		go func() {
 			defer close(done)
-			for batch, err := range receiveMessages(ctx, entryTimeout, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.EntryBatch], error) {
+			batches := receiveMessages(ctx, entryTimeout, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.EntryBatch], error) {
 				return source.client.PullEntries(ctx, request, grpc.ForceCodecV2(batchCodec{}))
-			}) {
+			})
+			if source.meterBatches != nil {
+				batches = source.meterBatches(batches)
+			}
+			for batch, err := range batches {
 				if receiveErr = err; err != nil || !buffer.add(ctx, batch.GetEntries()) {
 					return
 				}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,16 +35,18 @@ var (
 // pullStoreImage passes store an image on which stores of two zones agree, because no hash chain covers its rows. It returns the
 // names of those stores. It tries each pair until one succeeds, and prefers to return history.ErrFork.
 func (f *follower) pullStoreImage(ctx context.Context, store imageStoreFunc) (names [2]string, err error) {
-	replicas, _ := f.options.Stores.ListReplicas(f.shard.GetNumber())
+	replicas, _ := f.listReplicas()
 	for index, first := range replicas {
 		for _, second := range replicas[index+1:] {
 			if f.options.Stores.shareZone(first.Store, second.Store) {
 				continue
 			}
 			names = [2]string{first.Store.Name, second.Store.Name}
-			pairErr := f.pullImageOfPair(ctx, first.Store, second.Store, store)
+			pairErr := f.pullImageOfPair(ctx, first.Store, second.Store, replicas, store)
 			if pairErr == nil {
 				return names, nil
+			} else if errors.Is(pairErr, errSlowSource) {
+				return f.pullStoreImage(ctx, store) // The slow store now ranks later, and is tried again if the others fail.
 			}
 			if pairErr = fmt.Errorf("take image: stores=%v: %w", names, pairErr); !isSourceFailure(pairErr) {
 				return names, pairErr
@@ -63,13 +66,13 @@ type storeImage struct {
 }
 
 // pullImageOfPair does not try two stores that have differed again within ImageInterval, because each attempt leaves locked segments.
-func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, store imageStoreFunc) error {
+func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, replicas []Replica, store imageStoreFunc) error {
 	pair, now := [2]string{min(first.Name, second.Name), max(first.Name, second.Name)}, f.options.Clock.Monotonic()
 	if retryTime, found := f.differingStores.Load(pair); found && now < retryTime.(time.Duration) {
 		return errImagesDiffer
 	}
-	err := f.openStoreImage(ctx, first, func(reference storeImage) error {
-		return f.openStoreImage(ctx, second, func(image storeImage) error {
+	err := f.openStoreImage(ctx, first, f.listReplacements(replicas, first, second), func(reference storeImage) error {
+		return f.openStoreImage(ctx, second, f.listReplacements(replicas, second, first), func(image storeImage) error {
 			if image.position.GetSequence() <= reference.position.GetSequence() {
 				image, reference = reference, image
 			}
@@ -87,12 +90,18 @@ func (f *follower) pullImageOfPair(ctx context.Context, first, second *Store, st
 	return err
 }
 
-func (f *follower) openStoreImage(ctx context.Context, store *Store, use func(storeImage) error) error {
+// listReplacements returns the stores after store in replicas that can confirm an image of partner.
+func (f *follower) listReplacements(replicas []Replica, store, partner *Store) []sourceID {
+	index := slices.IndexFunc(replicas, func(replica Replica) bool { return replica.Store == store })
+	return listStoreIDs(replicas[index+1:], func(replica Replica) bool { return !f.options.Stores.shareZone(replica.Store, partner) })
+}
+
+func (f *follower) openStoreImage(ctx context.Context, store *Store, alternatives []sourceID, use func(storeImage) error) error {
 	return pullImage(ctx, func(ctx context.Context) (grpc.ServerStreamingClient[nodepb.SnapshotChunk], error) {
 		return store.feed.ReadImage(ctx, &nodepb.SnapshotRequest{Shard: f.shard.GetNumber()})
-	}, func(_ context.Context, image history.ImageContent) error {
+	}, f.meterImage(sourceID{name: store.Name}, alternatives, func(_ context.Context, image history.ImageContent) error {
 		return use(storeImage{store, image.Position, image.Rows})
-	})
+	}))
 }
 
 // rowWrites has the SHA-256 of each written row's last value by key, or nil if the row was deleted.

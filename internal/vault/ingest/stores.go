@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
@@ -45,6 +48,8 @@ type Store struct {
 type Replica struct {
 	*nodepb.FeedReplica
 	Store *Store
+	// isLagging is set if the replica is more than maxReplicaLag behind the newest one.
+	isLagging bool
 }
 
 // Stores tracks the cluster's stores and their replicas. It is safe for concurrent use.
@@ -227,8 +232,9 @@ func (s *Stores) updateMember(member *nodepb.FeedStore) error {
 }
 
 // ListReplicas returns the replicas of shard on the stores that answered the last poll, best source first: those
-// that are up to date before the others, and among them the vault's own zone first. complete reports that every
-// store of the cluster answered, and that none has a replica that cannot serve yet.
+// that are up to date before the others, and among them the vault's own zone first. A hash of shard and name
+// orders equal ones, so that the stores share the feeds. complete reports that every store of
+// the cluster answered, and that none has a replica that cannot serve yet.
 func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -238,13 +244,19 @@ func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) 
 		complete = complete && (store.description != nil || !s.members[name]) && !slices.Contains(store.description.GetUnverifiedShards(), shard)
 		for _, replica := range store.description.GetReplicas() {
 			if replica.GetShard() == shard {
-				replicas, newest = append(replicas, Replica{replica, store}), max(newest, replica.GetApplied().GetCommitTime())
+				replicas, newest = append(replicas, Replica{FeedReplica: replica, Store: store}), max(newest, replica.GetApplied().GetCommitTime())
 			}
 		}
 	}
+	for index, replica := range replicas {
+		replicas[index].isLagging = newest-replica.GetApplied().GetCommitTime() > int64(maxReplicaLag)
+	}
+	hashName := func(replica Replica) uint64 {
+		return xxhash.Sum64String(replica.Store.Name + "/" + strconv.Itoa(int(shard)))
+	}
 	rank := func(replica Replica) int {
 		switch {
-		case newest-replica.GetApplied().GetCommitTime() > int64(maxReplicaLag):
+		case replica.isLagging:
 			return 2
 		case replica.Store.zone != s.credentials.Identity().Copy:
 			return 1
@@ -253,7 +265,7 @@ func (s *Stores) ListReplicas(shard uint32) (replicas []Replica, complete bool) 
 		}
 	}
 	slices.SortFunc(replicas, func(left, right Replica) int {
-		return cmp.Or(rank(left)-rank(right), cmp.Compare(left.Store.Name, right.Store.Name))
+		return cmp.Or(rank(left)-rank(right), cmp.Compare(hashName(left), hashName(right)))
 	})
 	return replicas, complete
 }
