@@ -5,13 +5,13 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 
 | Area | Entries |
 |---|---|
-| Checks | [Freshness](freshness.md), [the gateway's index](validity-index.md), [the client's check path](client-check-path.md), [protocol adapters](protocol-adapters.md), [10,000 connections](many-connections.md), [latency at the standard load](check-latency.md), [garbage collection](garbage-collection.md), [the quorum barrier](quorum-barrier.md), [failover](failover.md), [send times](send-time.md), [the time for expiry](majority-time.md), [required scopes](required-scopes.md), [the index on varied data](compact-index.md), [serving the fleet load](fleet-serving.md), [the agent](agent.md), [the probe stream](probe-stream.md), [a floor without a quorum round](released-floor.md), [the peak rate](peak-checks.md), [a cold start waits for the vault](cold-start-hold.md), [a request ID belongs to a shard](request-ids-per-shard.md), [checks of a shard that is down](shard-outage.md), [a model-run test of cold starts, forks and six voters](testing-cold-starts-and-voters.md), [one barrier per gateway](single-barrier.md), [one event loop for checks and probes](event-loops.md), [HTTP checks on the poller](http-on-the-poller.md), [each token's last use](last-use.md), [evicting expired tokens](expiry-horizon.md), [checkpoints and paced loads](gateway-start.md), [refusing checks by the age of their queue](queue-age-shedding.md), [capacity under the fleet load](fleet-capacity.md), [where the fleet's time goes](where-the-time-goes-fleet.md), [scheduling the runners](runner-scheduling.md), [prefetching connections](prefetching-connections.md), [the cost of one check](single-check-cost.md), [the messages of probes](probe-messages.md), [the fleet's failover](fleet-failover.md) |
-| Writes | [Request evaluation](request-evaluation.md), [the store's write path](store-write-path.md), [the cost of a write](write-path-cost.md), [the state database](state-database.md), [overload](overload.md), [delayed writes](delayed-writes.md), [quotas](quotas.md), [input that was ignored](ignored-input.md), [importing tokens](token-import.md), [a write's wake-ups](write-wake-ups.md), [conditions and scopes with presence](fields-with-presence.md), [a prefixed writer needs a grant to add a scope](granting-scopes.md), [which gateway's memory limits the registry](median-index-limit.md), [prefix revocations as a sequence of attempts](prefix-revocation-attempts.md), [the token endpoint refuses from the index, and the leader decides](token-endpoint.md), [client secrets and federation rules are token rows](token-parents.md), [authenticating a write from a recent proof](provisional-authorization.md), [a forwarded revocation in one round trip](commit-offers.md), [the waits of a revocation](revocation-latency.md), [what remains of a write's cost](write-cost-floor.md), [the sweep's rate](sweep-rate.md), [rule names are claimed on every shard](federation-rule-names.md), [what a write allocates](write-allocations.md), [what it reads](write-reads.md), [what compactions rewrite](write-amplification.md) |
+| Checks | [Freshness](freshness.md), [the gateway's index](validity-index.md), [the client's check path](client-check-path.md), [protocol adapters](protocol-adapters.md), [10,000 connections](many-connections.md), [latency at the standard load](check-latency.md), [garbage collection](garbage-collection.md), [the quorum barrier](quorum-barrier.md), [failover](failover.md), [send times](send-time.md), [the time for expiry](majority-time.md), [required scopes](required-scopes.md), [the index on varied data](compact-index.md), [serving the fleet load](fleet-serving.md), [the agent](agent.md), [the probe stream](probe-stream.md), [a floor without a quorum round](released-floor.md), [the peak rate](peak-checks.md), [a cold start waits for the vault](cold-start-hold.md), [a request ID belongs to a shard](request-ids-per-shard.md), [checks of a shard that is down](shard-outage.md), [a model-run test of cold starts, forks and six voters](testing-cold-starts-and-voters.md), [one barrier per gateway](single-barrier.md), [one event loop for checks and probes](event-loops.md), [HTTP checks on the poller](http-on-the-poller.md), [each token's last use](last-use.md), [evicting expired tokens](expiry-horizon.md), [checkpoints and paced loads](gateway-start.md), [refusing checks by the age of their queue](queue-age-shedding.md), [capacity under the fleet load](fleet-capacity.md), [where the fleet's time goes](where-the-time-goes-fleet.md), [scheduling the runners](runner-scheduling.md), [prefetching connections](prefetching-connections.md), [the cost of one check](single-check-cost.md), [the messages of probes](probe-messages.md), [the fleet's failover](fleet-failover.md), [probation on saturated hosts](probation-on-saturated-hosts.md) |
+| Writes | [Request evaluation](request-evaluation.md), [the store's write path](store-write-path.md), [the cost of a write](write-path-cost.md), [the state database](state-database.md), [overload](overload.md), [delayed writes](delayed-writes.md), [quotas](quotas.md), [input that was ignored](ignored-input.md), [importing tokens](token-import.md), [a write's wake-ups](write-wake-ups.md), [conditions and scopes with presence](fields-with-presence.md), [a prefixed writer needs a grant to add a scope](granting-scopes.md), [which gateway's memory limits the registry](median-index-limit.md), [prefix revocations as a sequence of attempts](prefix-revocation-attempts.md), [the token endpoint refuses from the index, and the leader decides](token-endpoint.md), [client secrets and federation rules are token rows](token-parents.md), [authenticating a write from a recent proof](provisional-authorization.md), [a forwarded revocation in one round trip](commit-offers.md), [the waits of a revocation](revocation-latency.md), [what remains of a write's cost](write-cost-floor.md), [the sweep's rate](sweep-rate.md), [rule names are claimed on every shard](federation-rule-names.md), [what a write allocates](write-allocations.md), [what it reads](write-reads.md), [what compactions rewrite](write-amplification.md), [admission of batches](batch-admission.md) |
 | Replication | [The Raft log](raft-log.md), [the Raft host](raft-host.md), [the cost of replication](replication-cost.md), [confirming leadership for a barrier](barrier-confirmation.md), [restarting from an older disk](disk-verification.md), [membership and placement](placement.md), [connections and certificates](node-transport.md), [shared links](shared-links.md), [leaders that cannot serve](blocked-leaders.md), [trusting a disk](trusting-disks.md), [the spare follower](spare-follower.md), [packet loss](packet-loss.md), [fan-out](fan-out.md), [dialing names with stale records or silent nameservers](dialing.md), [one minimum format level replaces the fallbacks for earlier releases](one-minimum-format-level.md), [verifying a disk by a majority](verification-by-majority.md), [more than one voter per zone](voters-per-zone.md), [the cost of idle groups](idle-groups.md), [when a voter that answers counts as failed](voters-without-progress.md), [the frames of a write](frames-per-write.md) |
 | Vault | [Storage layout](vault-layout.md), [the cost of ingest](vault-ingest.md), [retention and gaps](vault-retention.md), [unarchived entries and exact gaps](vault-backlog.md), [forks and wrong commit times](vault-divergence.md), [a malformed filter is an error, not an empty answer](history-filters.md), [the vault reports history as unverified instead of judging old images](unverified-history.md), [no loss of an object is final](vault-lost-objects.md), [an object is identified by its signed hash](vault-object-identity.md), [a vault node answers probes while it starts](vault-start.md), [index files](vault-index-files.md), [refilling a copy newest first](vault-refill-order.md), [the cost of listing revocations](revocation-list-cost.md), [dividing the backlog among the voters](backlog-across-voters.md), [entries before the image](vault-entries-before-the-image.md) |
 | Restores | [The live side](restore-fence.md), [the vault's side](restore.md), [throughput](restore-throughput.md), [pacing](background-pacing.md), [rebuild and forced recovery](disaster-recovery.md), [wrong restores in the first release](restore-correctness.md), [only a recovery ends a fork](fork-needs-a-recovery.md), [a merge only adds revocations](merge-only-adds-revocations.md), [a second restore brings back what the first has undone](reinstated-writes.md), [`trust-disk` asks about a disk's former host](trusted-disk-former-host.md), [what callers wait for during bulk work](bulk-work.md), [the rules that a restore may recreate](restored-federation-rules.md), [bursts of bulk writes on a disk](bulk-disk-bursts.md), [a step gives no new access](restore-gains-no-access.md) |
-| Operations | [Operator procedures](operator-procedures.md), [how the other operations scale](operation-scaling.md), [limits of the public listeners](listener-limits.md), [memory of calls](memory-budgets.md), [proxies during a fault](connection-draining.md), [the layout of the code](code-layout.md), [the image and the Helm charts](kubernetes.md), [readiness under partial faults](readiness.md), [gateways that join and leave by themselves](gateway-membership.md), [events, revocation by issuer, and the console](investigation.md) |
-| Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [the second release](performance-second-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md), [the final results](final-results.md), [the cost of the fixes since 61c3ceb4](cost-of-format-level-6.md), [where the time goes at full size](where-the-time-goes-full-size.md), [the harness's share of the tail](harness-floor.md), [breaking points](breaking-points.md), [the speed against 61c3ceb4](speed-results-against-61c3ceb4.md) |
+| Operations | [Operator procedures](operator-procedures.md), [how the other operations scale](operation-scaling.md), [limits of the public listeners](listener-limits.md), [memory of calls](memory-budgets.md), [proxies during a fault](connection-draining.md), [the layout of the code](code-layout.md), [the image and the Helm charts](kubernetes.md), [readiness under partial faults](readiness.md), [gateways that join and leave by themselves](gateway-membership.md), [events, revocation by issuer, and the console](investigation.md), [tracing issued tokens](tracing-issued-tokens.md) |
+| Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [the second release](performance-second-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md), [the final results](final-results.md), [the cost of the fixes since 61c3ceb4](cost-of-format-level-6.md), [where the time goes at full size](where-the-time-goes-full-size.md), [the harness's share of the tail](harness-floor.md), [breaking points](breaking-points.md), [failures at full size](full-size-outage-and-recovery.md), [the speed against 61c3ceb4](speed-results-against-61c3ceb4.md) |
 | Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md), [the final check of the promises](final-promise-check.md), [the other final checks](final-checks.md), [results that were unexplained](unexplained-results.md) |
 | Reviews by a language model | [The live path](review-live.md), [the vault and restores](review-vault.md), [the speed work](review-speed-work.md), [the network path](review-transport.md), [probes, callbacks and fan-out](review-fleet-work.md) |
 | Reviews against the libraries' sources, by a language model | [Gateway and network](review-final-edge.md), [Raft](review-final-core.md), [store](review-final-store.md), [vault](review-final-vault.md), [commands and tools](review-final-tools.md) |
@@ -154,6 +154,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [One large entry stopped a vault copy on a slow link](bug-large-entry-stopped-a-slow-feed.md)
 - [The last uses of tokens had no limit on their memory](bug-last-uses-had-no-memory-limit.md)
 - [A manifest upload that completed after a restart stopped a shard](bug-late-manifest-stopped-archiving.md)
+- [A late voter lost a revocation, and then ended the wait of the backups](bug-late-voter-ends-the-wait.md)
 - [Evidence of a later history stopped nobody](bug-later-history-is-ignored.md)
 - [A crash at the end of a joint configuration left a shard without a leader](bug-leaderless-after-joint-exit.md)
 - [The revocation of a leaked secret left it valid](bug-leaked-secret-stays-valid.md)
@@ -318,6 +319,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A store with slow links blocked every move](bug-slow-learner-blocked-moves.md)
 - [Listings that did not follow their results](bug-slow-listings.md)
 - [An orderly reboot beside a voter with slow links stopped the cluster](bug-slow-voter-prevented-a-seal.md)
+- [A saved cursor was refused, and the support bundle hid dead vault copies](bug-small-faults-of-the-tools.md)
 - [A small gateway's index could exhaust the memory of its store](bug-small-gateway-exhausted-its-memory.md)
 - [A slow snapshot was obsolete when it ended](bug-snapshot-loop.md)
 - [A snapshot replaced the only intact replica](bug-snapshot-replaced-the-intact-replica.md)
@@ -369,6 +371,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A used token was listed as unused](bug-used-token-was-listed-as-unused.md)
 - [The vault's index ignored the minimum free space](bug-vault-index-ignored-the-minimum-space.md)
 - [`vault init` replaced the CA certificate](bug-vault-init-replaced-the-ca.md)
+- [A vault copy kept a source that was current but slow](bug-vault-kept-a-slow-source.md)
 - [A vault node's key could revoke anything during any restore](bug-vault-key-revoked-outside-job.md)
 - [A vault node did not start on a full disk](bug-vault-node-did-not-start-on-a-full-disk.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)

@@ -88,3 +88,5 @@ rates vary by half between runs. The counts do not depend on that.
 | | After | 412,000 | 535, 0, 0 | 793 | 0, 0 | 0 |
 | 40 of 4,000 revocations by SHA-256 | Before | 0 | 0, 0, 40 | 1,848 | 0, 0 | 6 |
 | | After | 10,500 | 34, 289, 0 | 135 | 0, 0 | 0 |
+
+On an idle machine with 32 cores, three alternating runs each: `bench load` of 200,000 accounts and 3 million tokens took 8.7 to 10.5 s before, and 8.4 to 9.1 s after. Under the standard load, `bench restore` deleted 49,800 accounts a second with both, of 50,000 offered. A later run of 200 gRPC callers, at a load average of 82, had 3 new terms. Since the Go client no longer limits revocations, 40 batches of revocations by SHA-256 confirm 5,600 to 6,800 a second instead of 10,500, and 2 to 4 of about 45 end with an unknown outcome.

@@ -37,3 +37,28 @@ The three surviving stores were the source of eight shards each, and their memor
 
 **Question.** This design has never held the target of 400 GB. Does it restore 40 GB in 120 s with a complete comparison, lose a zone and replace a store at that size?
 The disks decide the machines' number: six voters need about 700 GB.
+
+One run at e277a6d3, with 72 shards, six voters and the default settings. Each zone had two gateways of 8 cores, 18 stores of 3, 12 vault nodes of 2 and a generator of 8, which failed over.
+A further machine of 8 cores ran the restore's benchmark, unchanged.
+
+```sh
+tessaly bench load $worker --dataset varied --preload-document-bytes 11300
+tessaly bench restore --config client.toml --vault-config vault-client.toml --dataset varied --accounts 1000 --tokens 15000 \
+    --rate 1000 --write-rate 0 --bytes 40000000000B --overwrite-document-bytes 100
+```
+
+The load stopped after 82%, because one operator had used over half of the vault's space, which its [quota](../docs/limits.md#vault-space) refuses. Other operators loaded the rest.
+The cluster then had 33 million tokens. By the records' number and mean size that is about 390 GB before the standard load's own writes. A store had about 19 GiB of state, and 2 to 4 GiB free.
+
+| Under the standard load | Result |
+|---|---|
+| The restore of 40 GB, 15.7 GB compressed | **159 s, against a target of 120 s.** The plan took 8.5 s. |
+| The comparison of 1.7 million accounts and 3.4 million tokens | Complete after 14 minutes, with no mismatch |
+| Requests meanwhile | None failed, and no answer was wrong. Check p99 was 43 to 56 ms, and revocation p99 74 to 102 ms. One generator's run ended 30 s before the restore. |
+| The vault's lag p99 meanwhile | **34 s, against a promise of 30 s.** |
+| A zone is killed for 45 s | No request failed. The longest write took 0.85 s. The cluster was healthy 52 s after the restart. |
+| A store returns with an empty disk | It voted again after 275 s, at `raft.snapshot_rate`. No request failed during the first 180 s, when the load ended. |
+
+**The restore's time is a long tail.** Two thirds of the vault nodes had finished 45 to 65 s after the approval, and the others after 138 to 151 s. Their logs show the slow shards on one set of six stores. One of those, a
+follower, had lost about a quarter of its CPU time to its host, and its name made it the first source of its zone's vault copy. The steps were refused while a copy was over 5 s behind. That a copy
+[kept a slow source](bug-vault-kept-a-slow-source.md) was then reproduced on one machine and fixed. It is the inferred cause here, and this run was not repeated with the fix.
