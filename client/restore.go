@@ -29,6 +29,9 @@ type Restore struct {
 	ChangedBy string
 	// BlockedPrincipals may not write in the range while the job is open.
 	BlockedPrincipals []string
+	// DescendantPrincipals are the tokens in BlockedPrincipals that are there only because they descend from another one since
+	// TargetTime. Unlike the account of another blocked token, theirs gets its access back.
+	DescendantPrincipals []string
 }
 
 // BuildSpecification returns the wire form, which the vault's API takes too.
@@ -36,6 +39,7 @@ func (r Restore) BuildSpecification() *tessalyv1.RestoreSpecification {
 	return &tessalyv1.RestoreSpecification{
 		Range:      &tessalyv1.KeyRange{Prefix: r.Range.Prefix, Start: r.Range.Start, End: r.Range.End},
 		TargetTime: timestamppb.New(r.TargetTime), ChangedByPrincipal: r.ChangedBy, BlockedPrincipals: r.BlockedPrincipals,
+		DescendantPrincipals: r.DescendantPrincipals,
 	}
 }
 

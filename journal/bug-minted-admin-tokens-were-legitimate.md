@@ -31,6 +31,7 @@ Only an operator can issue an admin token, so the selection of accounts and both
 forward traces are skipped unless an operator is named. A copy of the previous release still selects only the named principal's accounts.
 
 **What remains.** The stores block by name. `restore open` without a vault profile cannot find the admin tokens, and a job has at most 64 names.
+A later test found three faults in this fix: [bug-block-of-descendants.md](bug-block-of-descendants.md).
 
 **Tests.** `TestWritesOfAThiefsAdminTokensCountAsItsOwn` and `TestBlockCoversAThiefsAdminTokens` on processes, `TestLineageTracesAChainOfAnyDepthOnce`
 and `TestNamedPrincipalIsNeverSummedWithTheOthers`.

@@ -153,3 +153,23 @@ func TestBlockWithoutAVaultProfileCoversAThiefsAdminTokens(t *testing.T) {
 	_, err := chain.lastClient.WriteBatch(c.ctx, []client.Operation{client.IssueToken{Account: "pay/a", TTL: time.Hour}})
 	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorContains(t, err, "is blocked by restore") })
 }
+
+func TestBlockedDescendantDoesNotRestrictItsAccount(t *testing.T) {
+	c := startIdleRestoreCluster(t, devcluster.Options{ShardCount: 1})
+	scopes, isDisabled := []string{"tessaly:write"}, true
+	var legitimate, minted [2]client.WriteResult
+	for index := range legitimate {
+		c.commitWrite(client.CreateAccount{Name: fmt.Sprint("pay/", index), Scopes: scopes})
+		legitimate[index] = c.commitWrite(client.IssueToken{Account: fmt.Sprint("pay/", index)})
+	}
+	for index := range minted {
+		minted[index] = c.commitWrite(client.IssueToken{Account: fmt.Sprint("pay/", index), Scopes: scopes})
+		c.commitWrite(client.DeleteToken{TokenID: legitimate[index].TokenID})
+		c.waitForArchive(c.commitWrite(client.UpdateAccount{Name: fmt.Sprint("pay/", index), Disabled: &isDisabled}).CommitTime)
+	}
+	c.restorePrefix("pay/", legitimate[1].CommitTime, "--block", "operator:operator", "--block", "token:"+minted[1].TokenID)
+	c.requireValid(legitimate[0].Token)
+	c.requireInvalid(minted[0].Token, client.InvalidUnknown)
+	// The account of a token that --block names still gets no access back.
+	c.requireInvalid(legitimate[1].Token, client.InvalidUnknown)
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/tessaly/registry/internal/operator/eventfeed"
 )
 
-// descendantStallTimeout is short, because the commands that trace admin tokens report a gap by themselves.
+// descendantStallTimeout is short, because the commands that use it report a gap by themselves.
 const descendantStallTimeout = 2 * time.Second
 
 func (c *vaultClient) newIssuanceTracer(timeout time.Duration, principals ...string) *eventfeed.IssuanceTracer {
@@ -41,23 +42,37 @@ func (c *vaultClient) traceAdminTokens(ctx context.Context, timeout time.Duratio
 	return tracer.Trace(ctx, query)
 }
 
-// blockDescendants adds to the blocked principals the admin tokens that descend from them since the target time, and are not
-// revoked. The stores know a principal only by its name.
-func (s *restoreSession) blockDescendants(ctx context.Context, restore *client.Restore) error {
-	if !slices.ContainsFunc(restore.BlockedPrincipals, registry.CanIssueAdminTokens) || s.vault == nil {
-		return nil
-	}
-	var found eventfeed.IssuedTokens
+// errIncompleteBlock means that a job would block only some of the admin tokens that descend from its blocked principals.
+var errIncompleteBlock = errors.New("the vault cannot list all admin tokens that a blocked operator has issued since the target time")
+
+// traceBlockedPrincipals returns the admin tokens that it has found also with an error, which wraps errIncompleteBlock.
+func (s *restoreSession) traceBlockedPrincipals(ctx context.Context, restore *client.Restore) (found eventfeed.IssuedTokens, err error) {
 	horizon, err := s.vault.getEventHorizon(ctx, s.app.timeout, true)
 	if err == nil {
 		found, err = s.vault.traceAdminTokens(ctx, s.app.timeout, eventfeed.Query{
 			ShardCount: horizon.GetShardCount(), Start: eventfeed.Cursor{CommitTime: max(restore.TargetTime.UnixNano()+1, 0)},
-			EndTime: horizon.GetTime().AsTime().UnixNano(), StallTimeout: descendantStallTimeout,
+			EndTime: horizon.GetTime().AsTime().UnixNano(), StallTimeout: s.app.timeout,
 		}, restore.BlockedPrincipals...)
 	}
-	if err != nil {
-		s.app.printProgress("Warning: the job may not block the admin tokens that a blocked principal has issued: %v", err)
+	if err == nil && len(found.Gaps) > 0 {
+		err = withExitCode(exitFailure, fmt.Errorf("shard=%d has a gap with reason=%s, see 'tessaly vault status'", found.Gaps[0].Shard, newEventGap(found.Gaps[0]).Reason))
 	}
+	if err != nil {
+		return found, fmt.Errorf("%w: %w", errIncompleteBlock, err)
+	}
+	return found, nil
+}
+
+// blockDescendants adds to the blocked principals the admin tokens that descend from them since the target time, and are not
+// revoked. The stores know a principal only by its name. With errIncompleteBlock, it has added those that the vault has.
+func (s *restoreSession) blockDescendants(ctx context.Context, restore *client.Restore) error {
+	if !slices.ContainsFunc(restore.BlockedPrincipals, registry.CanIssueAdminTokens) {
+		return nil
+	} else if s.vault == nil {
+		s.app.printProgress("Warning: without a vault profile, the job does not block the admin tokens that a blocked operator has issued.")
+		return nil
+	}
+	found, traceErr := s.traceBlockedPrincipals(ctx, restore)
 	for _, event := range found.Issuances {
 		principal := registry.TokenPrincipalPrefix + event.GetTokenId()
 		record, err := s.live.GetToken(ctx, event.GetTokenId())
@@ -71,9 +86,10 @@ func (s *restoreSession) blockDescendants(ctx context.Context, restore *client.R
 				"first revoke those with 'tessaly token revoke --issued-by'", registry.MaxBlockedPrincipals))
 		default:
 			restore.BlockedPrincipals = append(slices.Clip(restore.BlockedPrincipals), principal)
+			restore.DescendantPrincipals = append(restore.DescendantPrincipals, principal)
 		}
 	}
-	return nil
+	return traceErr
 }
 
 // completeBlocks is blockDescendants, except that the repeat of an opening takes the descendants from the job with jobID.
@@ -81,7 +97,7 @@ func (s *restoreSession) completeBlocks(ctx context.Context, jobID string, resto
 	if namedCount := len(restore.BlockedPrincipals); jobID != "" && slices.ContainsFunc(restore.BlockedPrincipals, registry.CanIssueAdminTokens) {
 		job, _ := s.live.GetRestore(ctx, jobID) // The opening reports a failure.
 		if blocked := job.GetSpecification().GetBlockedPrincipals(); slices.Equal(blocked[:min(len(blocked), namedCount)], restore.BlockedPrincipals) {
-			restore.BlockedPrincipals = blocked
+			restore.BlockedPrincipals, restore.DescendantPrincipals = blocked, job.GetSpecification().GetDescendantPrincipals()
 			return nil
 		}
 	}

@@ -97,7 +97,9 @@ approves it. Writes from now on take precedence over the restore.`,
 	}
 	command.Flags().StringVar(&jobID, "job", "", "the job's `ID`, which makes the command safe to repeat (default random)")
 	setRestoreAction(app, command, liveAuthorityWithHistory, func(ctx context.Context, s *restoreSession, restore client.Restore) error {
-		if err := s.completeBlocks(ctx, jobID, &restore); err != nil {
+		if err := s.completeBlocks(ctx, jobID, &restore); errors.Is(err, errIncompleteBlock) {
+			return fmt.Errorf("%w; no job was opened: repeat the command when the vault is current, or omit the vault profile to block only the named principals", err)
+		} else if err != nil {
 			return err
 		}
 		if err := app.confirm(ctx, "Open a restore of %s?", newRestoreSpecificationOutput(restore.BuildSpecification())); err != nil {
@@ -198,8 +200,10 @@ during the restore.`,
 }
 
 func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore) error {
-	if err := s.blockDescendants(ctx, &restore); err != nil {
-		return err
+	// The plan explains an incomplete history in more detail, so its errors come first.
+	blockErr := s.blockDescendants(ctx, &restore)
+	if blockErr != nil && !errors.Is(blockErr, errIncompleteBlock) {
+		return blockErr
 	}
 	specification := restore.BuildSpecification()
 	plan, output, err := s.reviewRestore(ctx, &vaultv1.PlanRestoreRequest{Specification: specification})
@@ -209,6 +213,12 @@ func (s *restoreSession) runRestore(ctx context.Context, restore client.Restore)
 	output.printText(s.app.stderr)
 	if plan.GetStaleSince() != nil {
 		return withExitCode(exitUnavailable, errors.New("no copy of the vault reaches every shard of the live cluster; no job was opened"))
+	}
+	if blockErr != nil && !s.acceptsReinstatedWrites {
+		return fmt.Errorf("%w; no job was opened: repeat the command when the vault is current, or pass --accept-reinstated-writes to accept "+
+			"an incomplete history, and the writes of the tokens that it lacks", blockErr)
+	} else if blockErr != nil {
+		s.app.printProgress("Warning: the job may not block every admin token: %v", blockErr)
 	}
 	if err := s.checkAcceptance(plan); err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -33,7 +35,11 @@ type encodedRevocationPage struct {
 
 func (p revocationPager) readPage(ctx context.Context, copyName string, request *vaultv1.ListRevocationsRequest) revocationPageResult {
 	result, err := queryNewestCopy(ctx, p.app, copyName, func(ctx context.Context, audit vaultv1.AuditServiceClient) (*vaultv1.RevocationPage, error) {
-		return audit.ListRevocations(ctx, request)
+		page, err := audit.ListRevocations(ctx, request)
+		if err == nil && len(p.request.GetDescendantPrincipals()) > 0 && !page.GetAppliesDescendantPrincipals() {
+			return nil, status.Error(codes.FailedPrecondition, "the copy runs an earlier release, which omits the revocations of the principal's admin tokens; upgrade it")
+		}
+		return page, err
 	})
 	result.err = err
 	return result

@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -29,15 +30,15 @@ func (c laggingCopy) ListRevocations(_ context.Context, request *vaultv1.ListRev
 	return page, nil
 }
 
-func TestRevocationsComeFromEachShardsNewestCopy(t *testing.T) {
-	f := newVaultFixture(t)
+// startAuditCopies makes the two services the copies a and b of the fixture's profile.
+func startAuditCopies(t *testing.T, f *vaultFixture, services ...vaultv1.AuditServiceServer) {
 	profile, err := config.LoadProfile(f.directory.ProfileFile())
 	require.NoError(t, err)
 	profile.Endpoints = nil
 	for index, zone := range []string{"a", "b"} {
 		credentials := f.certificates.IssueCredentials(t, pki.Identity{Role: pki.RoleVaultNode, Name: zone, Copy: zone})
 		server := grpc.NewServer(grpc.Creds(credentials.TransportCredentials(credentials.VaultServerConfig())))
-		vaultv1.RegisterAuditServiceServer(server, laggingCopy{currentShard: uint32(index)})
+		vaultv1.RegisterAuditServiceServer(server, services[index])
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
@@ -45,6 +46,34 @@ func TestRevocationsComeFromEachShardsNewestCopy(t *testing.T) {
 		profile.Endpoints = append(profile.Endpoints, config.Endpoint{Address: listener.Addr().String(), Zone: zone})
 	}
 	require.NoError(t, config.Write(f.directory.ProfileFile(), profile))
+}
+
+func TestRevocationsComeFromEachShardsNewestCopy(t *testing.T) {
+	f := newVaultFixture(t)
+	startAuditCopies(t, f, laggingCopy{currentShard: 0}, laggingCopy{currentShard: 1})
 	result := f.run(exitSuccess, "revocations --principal client:suspect --from 2020-01-01T00:00:00Z --output %s", filepath.Join(t.TempDir(), "list"))
 	require.EqualValues(t, 2, result["account_count"])
+}
+
+// upgradedCopy applies descendant_principals, unlike laggingCopy.
+type upgradedCopy struct {
+	vaultv1.UnimplementedAuditServiceServer
+}
+
+func (upgradedCopy) ListRevocations(context.Context, *vaultv1.ListRevocationsRequest) (*vaultv1.RevocationPage, error) {
+	return &vaultv1.RevocationPage{ShardCount: 2, ArchivedThrough: &timestamppb.Timestamp{Seconds: 1}, AppliesDescendantPrincipals: true}, nil
+}
+
+func TestRevocationsOfDescendantsNeedACopyThatAppliesThem(t *testing.T) {
+	f := newVaultFixture(t)
+	startAuditCopies(t, f, laggingCopy{}, upgradedCopy{})
+	pager := revocationPager{
+		app:     &application{timeout: time.Minute, vaultConfigPath: f.directory.ProfileFile()},
+		request: &vaultv1.ListRevocationsRequest{Principal: "operator:thief", DescendantPrincipals: []string{"token:admin"}},
+	}
+	result := pager.readFirstPage(t.Context(), pager.request)
+	require.NoError(t, result.err)
+	require.Equal(t, "b", result.copyName)
+	pager.copyName = "a"
+	require.ErrorContains(t, pager.readFirstPage(t.Context(), pager.request).err, "earlier release")
 }

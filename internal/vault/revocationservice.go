@@ -36,7 +36,7 @@ func (a *auditService) ListRevocations(ctx context.Context, request *vaultv1.Lis
 		} else if err != nil {
 			return nil, fmt.Errorf("list revocations: shard=%d: %w", request.GetShard(), err)
 		}
-		page.ShardCount = shardCount
+		page.ShardCount, page.AppliesDescendantPrincipals = shardCount, true
 		return page, nil
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.RevocationPage, error) {
 		return vaultv1.NewAuditServiceClient(connection).ListRevocations(ctx, request)

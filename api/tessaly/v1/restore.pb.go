@@ -93,8 +93,11 @@ type RestoreSpecification struct {
 	// Principals, such as "token:tid1_...", whose writes in the range are refused while the job is open.
 	// The job gives no access back to the account of a blocked token.
 	BlockedPrincipals []string `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The tokens in blocked_principals that are there only because they descend from another one since target_time.
+	// Their accounts are restored like any other.
+	DescendantPrincipals []string `protobuf:"bytes,5,rep,name=descendant_principals,json=descendantPrincipals,proto3" json:"descendant_principals,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreSpecification) Reset() {
@@ -151,6 +154,13 @@ func (x *RestoreSpecification) GetChangedByPrincipal() string {
 func (x *RestoreSpecification) GetBlockedPrincipals() []string {
 	if x != nil {
 		return x.BlockedPrincipals
+	}
+	return nil
+}
+
+func (x *RestoreSpecification) GetDescendantPrincipals() []string {
+	if x != nil {
+		return x.DescendantPrincipals
 	}
 	return nil
 }
@@ -739,13 +749,14 @@ var File_api_tessaly_v1_restore_proto protoreflect.FileDescriptor
 const file_api_tessaly_v1_restore_proto_rawDesc = "" +
 	"\n" +
 	"\x1capi/tessaly/v1/restore.proto\x12\n" +
-	"tessaly.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe0\x01\n" +
+	"tessaly.v1\x1a\x1dapi/tessaly/v1/registry.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x02\n" +
 	"\x14RestoreSpecification\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.tessaly.v1.KeyRangeR\x05range\x12;\n" +
 	"\vtarget_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"targetTime\x120\n" +
 	"\x14changed_by_principal\x18\x03 \x01(\tR\x12changedByPrincipal\x12-\n" +
-	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\"\xb5\x05\n" +
+	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\x123\n" +
+	"\x15descendant_principals\x18\x05 \x03(\tR\x14descendantPrincipals\"\xb5\x05\n" +
 	"\rRestoreReport\x12-\n" +
 	"\x12accounts_recreated\x18\x01 \x01(\x04R\x11accountsRecreated\x12+\n" +
 	"\x11accounts_reverted\x18\x02 \x01(\x04R\x10accountsReverted\x12)\n" +

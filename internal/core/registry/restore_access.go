@@ -77,6 +77,14 @@ func mergeAccountAccess(live, target AccountAccess, written *logentry.FencedWrit
 	return merged.RestrictTo(live)
 }
 
+// ListRestrictedTokenIDs returns the blocked tokens whose accounts get no access back. A descendant is none of them: it was issued
+// after the target time, so no restored access can reach it.
+func ListRestrictedTokenIDs(blockedPrincipals, descendantPrincipals []string) []token.ID {
+	return ListBlockedTokenIDs(slices.DeleteFunc(slices.Clone(blockedPrincipals), func(principal string) bool {
+		return slices.Contains(descendantPrincipals, principal)
+	}))
+}
+
 // ListBlockedTokenIDs returns the IDs of the admin tokens among a job's validated blocked principals.
 func ListBlockedTokenIDs(principals []string) (ids []token.ID) {
 	for _, principal := range principals {

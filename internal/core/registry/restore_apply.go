@@ -31,7 +31,7 @@ type stepApplier struct {
 	report    *tessalyv1.RestoreReport
 	fence     *logentry.RestoreFence
 	watermark token.Expiry
-	// blockedIDs are the tokens among the job's blocked principals. The job gives neither them nor their accounts access back.
+	// blockedIDs are the result of ListRestrictedTokenIDs. The job gives neither them nor their accounts access back.
 	blockedIDs       []token.ID
 	hasPendingWrites bool
 
@@ -61,7 +61,8 @@ func ApplyRestoreSteps(reader Reader, environment Environment, request *nodepb.A
 	}
 	r.reserveMutations(len(steps))
 	applier := &stepApplier{
-		restorer: r, job: job, report: getReport(job), fence: fence, watermark: r.getWatermark(), blockedIDs: ListBlockedTokenIDs(fence.GetBlockedPrincipals()),
+		restorer: r, job: job, report: getReport(job), fence: fence, watermark: r.getWatermark(),
+		blockedIDs:       ListRestrictedTokenIDs(fence.GetBlockedPrincipals(), job.GetSpecification().GetDescendantPrincipals()),
 		hasPendingWrites: r.getPendingCount(fence) > 0,
 	}
 	for len(steps) > 0 {

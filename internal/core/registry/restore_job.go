@@ -58,6 +58,10 @@ func ValidateRestoreSpecification(specification *tessalyv1.RestoreSpecification)
 	if len(principals) > MaxBlockedPrincipals {
 		return NameRange{}, newArgumentError("blocked_principals: count=%d, expected at most %d", len(principals), MaxBlockedPrincipals)
 	}
+	if descendants := specification.GetDescendantPrincipals(); len(descendants) > len(principals) ||
+		slices.ContainsFunc(descendants, func(principal string) bool { return !slices.Contains(principals, principal) }) {
+		return NameRange{}, newArgumentError("descendant_principals: expected a subset of blocked_principals")
+	}
 	changedBy := ListChangedByPrincipals(specification)
 	if len(changedBy) > MaxBlockedPrincipals {
 		return NameRange{}, newArgumentError("changed_by_principal: count=%d, expected at most %d", len(changedBy), MaxBlockedPrincipals)

@@ -98,12 +98,12 @@ func newComparison(ctx context.Context, shard *history.Shard, specification *tes
 		return nil, err
 	}
 	c.watermark = token.Expiry(watermark.GetExpiry())
-	return c, c.findBlockedAccounts(ctx, specification.GetBlockedPrincipals())
+	return c, c.findBlockedAccounts(ctx, specification)
 }
 
-func (c *comparison) findBlockedAccounts(ctx context.Context, blockedPrincipals []string) error {
+func (c *comparison) findBlockedAccounts(ctx context.Context, specification *tessalyv1.RestoreSpecification) error {
 	c.blockedUIDs = map[string][]uint64{}
-	for _, id := range registry.ListBlockedTokenIDs(blockedPrincipals) {
+	for _, id := range registry.ListRestrictedTokenIDs(specification.GetBlockedPrincipals(), specification.GetDescendantPrincipals()) {
 		marker, err := c.shard.FindMarker(ctx, id)
 		if err != nil {
 			return fmt.Errorf("find the account of blocked token_id=%s: %w", id, err)

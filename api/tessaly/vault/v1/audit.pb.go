@@ -762,9 +762,11 @@ type RevocationPage struct {
 	// The shard is archived through this commit time.
 	ArchivedThrough *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=archived_through,json=archivedThrough,proto3" json:"archived_through,omitempty"`
 	// The shard's history does not cover the whole interval, so records may be missing.
-	HasGap        bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasGap bool `protobuf:"varint,5,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	// False from a node of an earlier release, which ignores the request's descendant_principals.
+	AppliesDescendantPrincipals bool `protobuf:"varint,6,opt,name=applies_descendant_principals,json=appliesDescendantPrincipals,proto3" json:"applies_descendant_principals,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *RevocationPage) Reset() {
@@ -828,6 +830,13 @@ func (x *RevocationPage) GetArchivedThrough() *timestamppb.Timestamp {
 func (x *RevocationPage) GetHasGap() bool {
 	if x != nil {
 		return x.HasGap
+	}
+	return false
+}
+
+func (x *RevocationPage) GetAppliesDescendantPrincipals() bool {
+	if x != nil {
+		return x.AppliesDescendantPrincipals
 	}
 	return false
 }
@@ -1079,14 +1088,15 @@ const file_api_tessaly_vault_v1_audit_proto_rawDesc = "" +
 	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\fR\tpageToken\x123\n" +
-	"\x15descendant_principals\x18\x06 \x03(\tR\x14descendantPrincipals\"\xf4\x01\n" +
+	"\x15descendant_principals\x18\x06 \x03(\tR\x14descendantPrincipals\"\xb8\x02\n" +
 	"\x0eRevocationPage\x129\n" +
 	"\arecords\x18\x01 \x03(\v2\x1f.tessaly.vault.v1.RevokedRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12E\n" +
 	"\x10archived_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0farchivedThrough\x12\x17\n" +
-	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\"\x8d\x05\n" +
+	"\ahas_gap\x18\x05 \x01(\bR\x06hasGap\x12B\n" +
+	"\x1dapplies_descendant_principals\x18\x06 \x01(\bR\x1bappliesDescendantPrincipals\"\x8d\x05\n" +
 	"\rRevokedRecord\x12;\n" +
 	"\vrevoke_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"revokeTime\x12\x1c\n" +
