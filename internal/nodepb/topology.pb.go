@@ -44,8 +44,10 @@ type Topology struct {
 	RemovedNodes map[string]uint64 `protobuf:"bytes,70,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The results of the operators' requests within registry.RequestRetention, oldest first.
 	RecentChanges []*ChangeResult `protobuf:"bytes,60,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By store ID, the incarnations that took part in the bootstrap. A later one may have started from a backup that precedes it.
+	BootstrapIncarnations map[uint64]uint64 `protobuf:"bytes,80,rep,name=bootstrap_incarnations,json=bootstrapIncarnations,proto3" json:"bootstrap_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -158,6 +160,13 @@ func (x *Topology) GetRemovedNodes() map[string]uint64 {
 func (x *Topology) GetRecentChanges() []*ChangeResult {
 	if x != nil {
 		return x.RecentChanges
+	}
+	return nil
+}
+
+func (x *Topology) GetBootstrapIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.BootstrapIncarnations
 	}
 	return nil
 }
@@ -714,7 +723,7 @@ var File_internal_nodepb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xf7\x05\n" +
+	"\x1einternal/nodepb/topology.proto\x12\x0ftessaly.node.v1\"\xae\a\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -729,13 +738,17 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\x0elost_store_ids\x18\r \x03(\x06R\flostStoreIds\x12&\n" +
 	"\x0fvoters_per_zone\x18\x14 \x01(\rR\rvotersPerZone\x12P\n" +
 	"\rremoved_nodes\x18F \x03(\v2+.tessaly.node.v1.Topology.RemovedNodesEntryR\fremovedNodes\x12D\n" +
-	"\x0erecent_changes\x18< \x03(\v2\x1d.tessaly.node.v1.ChangeResultR\rrecentChanges\x1aB\n" +
+	"\x0erecent_changes\x18< \x03(\v2\x1d.tessaly.node.v1.ChangeResultR\rrecentChanges\x12k\n" +
+	"\x16bootstrap_incarnations\x18P \x03(\v24.tessaly.node.v1.Topology.BootstrapIncarnationsEntryR\x15bootstrapIncarnations\x1aB\n" +
 	"\x14FormerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11RemovedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
+	"\x1aBootstrapIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"D\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\farrival_time\x18\x02 \x01(\x10R\varrivalTime\"|\n" +
@@ -794,7 +807,7 @@ func file_internal_nodepb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_nodepb_topology_proto_rawDescData
 }
 
-var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_nodepb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*Topology)(nil),          // 0: tessaly.node.v1.Topology
 	(*ChangeRequest)(nil),     // 1: tessaly.node.v1.ChangeRequest
@@ -806,21 +819,23 @@ var file_internal_nodepb_topology_proto_goTypes = []any{
 	(*ContradictionList)(nil), // 7: tessaly.node.v1.ContradictionList
 	nil,                       // 8: tessaly.node.v1.Topology.FormerAddressesEntry
 	nil,                       // 9: tessaly.node.v1.Topology.RemovedNodesEntry
+	nil,                       // 10: tessaly.node.v1.Topology.BootstrapIncarnationsEntry
 }
 var file_internal_nodepb_topology_proto_depIdxs = []int32{
-	3, // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
-	4, // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
-	4, // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
-	8, // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
-	9, // 4: tessaly.node.v1.Topology.removed_nodes:type_name -> tessaly.node.v1.Topology.RemovedNodesEntry
-	2, // 5: tessaly.node.v1.Topology.recent_changes:type_name -> tessaly.node.v1.ChangeResult
-	5, // 6: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
-	6, // 7: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: tessaly.node.v1.Topology.nodes:type_name -> tessaly.node.v1.Node
+	4,  // 1: tessaly.node.v1.Topology.shards:type_name -> tessaly.node.v1.GroupPlacement
+	4,  // 2: tessaly.node.v1.Topology.metadata:type_name -> tessaly.node.v1.GroupPlacement
+	8,  // 3: tessaly.node.v1.Topology.former_addresses:type_name -> tessaly.node.v1.Topology.FormerAddressesEntry
+	9,  // 4: tessaly.node.v1.Topology.removed_nodes:type_name -> tessaly.node.v1.Topology.RemovedNodesEntry
+	2,  // 5: tessaly.node.v1.Topology.recent_changes:type_name -> tessaly.node.v1.ChangeResult
+	10, // 6: tessaly.node.v1.Topology.bootstrap_incarnations:type_name -> tessaly.node.v1.Topology.BootstrapIncarnationsEntry
+	5,  // 7: tessaly.node.v1.GroupPlacement.recovery:type_name -> tessaly.node.v1.PendingRecovery
+	6,  // 8: tessaly.node.v1.ContradictionList.contradictions:type_name -> tessaly.node.v1.Contradiction
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_topology_proto_init() }
@@ -834,7 +849,7 @@ func file_internal_nodepb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodepb_topology_proto_rawDesc), len(file_internal_nodepb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

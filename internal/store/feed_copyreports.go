@@ -106,6 +106,18 @@ func (c *copyReports) listHeads(shard uint32) (heads []*logentry.Position, copyC
 	return heads, copyCount
 }
 
+// getHead returns the last head of the shard that the copy has reported, or nil.
+func (c *copyReports) getHead(name string, shard uint32) (head *logentry.Position, isInOtherEpoch bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, report := range c.reports {
+		if report.name == name {
+			return report.heads[shard], report.isInOtherEpoch[shard]
+		}
+	}
+	return nil, false
+}
+
 // hasRecentMajority reports whether a majority of the copies has reported the shard within copyContactTimeout.
 func (c *copyReports) hasRecentMajority(shard uint32, now time.Duration) bool {
 	c.mutex.Lock()

@@ -35,6 +35,8 @@ const (
 type feedStream struct {
 	cursor logCursor
 	stream nodepb.FeedService_PullEntriesServer
+	// copyName is empty for a caller that is no vault copy.
+	copyName string
 	// sentCommitTime is that of the last entry sent, or zero.
 	sentCommitTime int64
 	// sendTime is when the last batch left the pacer.
@@ -53,6 +55,7 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 		return err
 	}
 	feed := &feedStream{cursor: logCursor{replica: replica, sequence: request.GetFirstSequence()}, stream: stream}
+	feed.copyName, _ = s.store.identifyCopy(stream.Context())
 	if required := request.GetRequiredSequence(); required != 0 {
 		start, err := replica.findRunStart(required)
 		if err != nil {
@@ -90,9 +93,9 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 	}
 }
 
-// sendCommittedEntries sends the entries that had committed when it was called, and possibly more.
+// sendCommittedEntries sends the entries that had committed when it was called, and possibly more, unless they are withheld.
 func (f *feedStream) sendCommittedEntries() error {
-	for last := f.cursor.replica.committed.Load().GetPosition().GetSequence(); f.cursor.sequence <= last; {
+	for last := f.cursor.replica.committed.Load().GetPosition().GetSequence(); f.cursor.sequence <= last && !f.cursor.replica.isWithheldFrom(f.copyName); {
 		entries, err := f.cursor.readNextOrSaved()
 		if err == nil && len(entries) > 0 {
 			err = f.paceCatchUp(f.stream.Context(), entries)

@@ -178,7 +178,7 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 	}
 	reason := waitEnded
 	isFounder := wait.foundedEpoch != 0 && wait.foundedEpoch == r.store.options.Topology.GetShardEpoch(r.shard)
-	if isNewHistory := isFounder || wait.cause == causeStart && r.raft.HasStartedEmpty(); !isNewHistory {
+	if isNewHistory := isFounder || wait.cause == causeStart && r.raft.HasStartedEmpty() && r.store.hasWitnessedBootstrap(); !isNewHistory {
 		reason = r.compareHistory(wait)
 	}
 	// This is read last, because the report that completes the comparison may have brought a contradiction too.
@@ -186,6 +186,12 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 		return waitForRecovery
 	}
 	return reason
+}
+
+// hasWitnessedBootstrap is false for a store that has started from a backup that precedes the bootstrap. It learns the topology
+// from another node, and creates its empty replicas again.
+func (s *Store) hasWitnessedBootstrap() bool {
+	return s.options.Topology.Get().GetBootstrapIncarnations()[s.id] == s.GetIncarnation(s.id)
 }
 
 func (r *replica) compareHistory(wait *coldStartWait) WaitReason {

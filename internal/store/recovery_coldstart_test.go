@@ -1,12 +1,14 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -38,6 +40,7 @@ func startColdCluster(t *testing.T) *coldCluster {
 		}
 	})
 	for _, node := range c.nodes {
+		node.setBootstrapIncarnation(node.store.GetIncarnation(node.id))
 		if !node.getRaft().HasStartedEmpty() {
 			// It was verified after the first election.
 			node.endWait(nil)
@@ -52,6 +55,12 @@ func startColdCluster(t *testing.T) *coldCluster {
 		c.waitUntilCommitted(node)
 	}
 	return c
+}
+
+func (n *testNode) setBootstrapIncarnation(incarnation uint64) {
+	next := proto.CloneOf(n.store.options.Topology.Get())
+	next.Version, next.BootstrapIncarnations = next.Version+1, map[uint64]uint64{n.id: incarnation}
+	require.NoError(n.cluster.t, n.store.options.Topology.Update(next))
 }
 
 // rebootAll makes every store start without a mark.
@@ -113,6 +122,8 @@ func requireWaitingLeader(t *testing.T, leader *testNode) {
 	_, err := leader.shards.Read(newContext(t), &nodepb.ReadRequest{Stale: true})
 	require.ErrorContains(t, err, "no replica on this store that was compared", "rule 18: read")
 	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "no replica on this store that was compared", "rule 18: write")
+	_, err = (&restoreApplyService{store: leader.store}).CancelRestoreJob(newContext(t), &nodepb.CancelRestoreJobRequest{JobId: "job"})
+	require.ErrorContains(t, err, "no replica on this store that was compared", "rule 18: restore call")
 	require.Zero(t, leader.store.ReadConfirmableTerm(0)+leader.store.ConfirmTerm(0), "rule 18: local store")
 	_, err = leader.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
 		return registry.Outcome{NeedsNoEntry: true}, nil
@@ -144,6 +155,7 @@ func TestColdStartRuleForTheVault(t *testing.T) {
 	c := startColdCluster(t)
 	c.rebootAll()
 	first := c.waitForLeader(0)
+	first.setBootstrapIncarnation(first.store.GetIncarnation(first.id))
 	first.requireWaitReason(WaitForVaultMajority, 0, "no copy")
 	requireWaitingLeader(t, first)
 	c.transferLeadership(first, c.listOtherNodes(first)[0])
@@ -227,6 +239,44 @@ func TestColdStartRuleForMarks(t *testing.T) {
 	restartProcess()
 	c.setEndedReport(second, c.archived)
 	node.requireWaitReason(WaitForVaultMajority, 0, "mark of a disk that was not compared")
+}
+
+func TestColdStartRuleForABootstrap(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	// The voters that elected the first leader had no entry yet.
+	node := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.getRaft().HasStartedEmpty() })]
+	node.requireWaitReason(waitEnded, 0, "bootstrap")
+	node.setBootstrapIncarnation(node.store.GetIncarnation(node.id) - 1)
+	for _, copyName := range []string{"a", "b", "c"} {
+		node.reportHead(copyName, c.lost)
+	}
+	node.requireWaitReason(WaitForArchivedEntries, 0, "backup from before the bootstrap")
+}
+
+func TestColdStartRuleForTheFeed(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	c.rebootAll()
+	node, second := c.nodes[0], c.nodes[1]
+	found := node.store.getReplica(0)
+	node.reportHead("a", c.archived)
+	require.True(t, found.isWithheldFrom("a"), "rule 18: lagging copy")
+	ctx := metadata.AppendToOutgoingContext(newContext(t), copyHeader, "a")
+	image, err := node.feed.ReadImage(ctx, &nodepb.SnapshotRequest{})
+	require.NoError(t, err)
+	_, err = image.Recv()
+	require.ErrorContains(t, err, "cold-start wait", "rule 18: image")
+	// The stream is nil, so it must not be used.
+	feed := &feedStream{cursor: logCursor{replica: found, sequence: 1}, copyName: "a"}
+	require.NotPanics(t, func() { require.NoError(t, feed.sendCommittedEntries()) }, "rule 18: entries")
+	node.reportHead("a", c.lost)
+	require.False(t, found.isWithheldFrom("a"), "a copy needs an entry to report the fork")
+
+	node.endWait(c.archived)
+	require.False(t, found.isWithheldFrom("a"), "the last survivor feeds the vault")
+	c.peerReports.Store(second.id, &nodepb.ProbeResponse{ComparedShards: second.store.DescribeComparedShards(true)})
+	require.True(t, found.isWithheldFrom("a"), "rule 18: feed of a lagging voter")
 }
 
 func TestColdStartRuleForAWithdrawal(t *testing.T) {

@@ -30,11 +30,10 @@ const (
 // ListColdStartWaits returns the shards whose verified replica has waited for at least minAge, in shard order. It leaves out
 // those that are contradicted, and those that are no longer placed on this store.
 func (s *Store) ListColdStartWaits(minAge time.Duration) map[WaitReason][]uint32 {
-	waits, placements := map[WaitReason][]uint32{}, s.options.Topology.Get().GetShards()
+	waits := map[WaitReason][]uint32{}
 	for _, r := range s.listReplicas() {
 		wait := r.coldStartWait.Load()
-		if wait == nil || s.options.Clock.Monotonic()-wait.startTime < minAge || !r.canServe() || s.options.Topology.IsContradicted(r.shard) ||
-			int(r.shard) < len(placements) && !slices.Contains(placements[r.shard].GetStoreIds(), s.id) {
+		if wait == nil || s.options.Clock.Monotonic()-wait.startTime < minAge || !r.canServe() || s.options.Topology.IsContradicted(r.shard) || !r.isPlaced() {
 			continue
 		}
 		reason := WaitReason(wait.reason.Load())
@@ -45,6 +44,12 @@ func (s *Store) ListColdStartWaits(minAge time.Duration) map[WaitReason][]uint32
 		waits[reason] = append(waits[reason], r.shard)
 	}
 	return waits
+}
+
+// isPlaced is false once the topology has moved the shard to other stores.
+func (r *replica) isPlaced() bool {
+	placements := r.store.options.Topology.Get().GetShards()
+	return int(r.shard) >= len(placements) || slices.Contains(placements[r.shard].GetStoreIds(), r.store.id)
 }
 
 // ListUnprovenGroups returns the groups whose wait may last until an operator trusts the disks.

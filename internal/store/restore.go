@@ -76,6 +76,10 @@ func addRestoreTask[Request restoreRequest](call *restoreCall, task Task, reques
 		if sent, ok := any(request).(operatorRequest); ok && slices.ContainsFunc(sent.GetPrincipal().GetDenyEntries(), call.store.options.IsDenied) {
 			return registry.Outcome{}, status.Errorf(codes.PermissionDenied, "the store's deny list has the certificate of principal=%q", sent.GetPrincipal().GetName())
 		}
+		// A rolled-back shard may have lost a job's cancellation, and a recovery would discard the call's entry.
+		if err := call.store.checkColdStartEnded(request.GetShard()); err != nil {
+			return registry.Outcome{}, err
+		}
 		outcome, err := evaluate(reader, environment, request)
 		if err != nil {
 			call.store.options.Logger.Error("restore call was not evaluated", "shard", request.GetShard(), "job_id", request.GetJobId(), "error", err)

@@ -65,16 +65,22 @@ func (m *Manager) Bootstrap(ctx context.Context, request *tessalyv1.BootstrapReq
 
 // proposeFirstTopology leaves a topology in the cache unless it returns an error.
 func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount, votersPerZone uint32) (proposed bool, err error) {
-	nodes, decider, err := m.ProbeConfiguredMembers(ctx)
+	reports, decider, err := m.collectMemberReports(ctx)
 	if m.options.Topology.Get() != nil {
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	planned, err := PlanCluster(m.options.Credentials.Identity().ClusterID, nodes, shardCount, votersPerZone)
+	planned, err := PlanCluster(m.options.Credentials.Identity().ClusterID, listReportedNodes(reports), shardCount, votersPerZone)
 	if err != nil {
 		return false, apierror.New(reasonPrecondition, "bootstrap: %v", err)
+	}
+	planned.BootstrapIncarnations = map[uint64]uint64{}
+	for _, report := range reports {
+		if compared := report.GetComparedShards(); compared != nil {
+			planned.BootstrapIncarnations[report.GetNode().GetStoreId()] = compared.GetIncarnation()
+		}
 	}
 	client, err := m.dialMembership(decider.Name)
 	if err != nil {
@@ -90,8 +96,20 @@ func (m *Manager) proposeFirstTopology(ctx context.Context, shardCount, votersPe
 // ProbeConfiguredMembers describes this node and its configured peers, which must all be running without a topology.
 // It also returns the one that decides between concurrent bootstraps and rebuilds.
 func (m *Manager) ProbeConfiguredMembers(ctx context.Context) (nodes []*nodepb.Node, decider *nodepb.Node, err error) {
+	reports, decider, err := m.collectMemberReports(ctx)
+	return listReportedNodes(reports), decider, err
+}
+
+func listReportedNodes(reports []*nodepb.ProbeResponse) (nodes []*nodepb.Node) {
+	for _, report := range reports {
+		nodes = append(nodes, report.Node)
+	}
+	return nodes
+}
+
+func (m *Manager) collectMemberReports(ctx context.Context) (reports []*nodepb.ProbeResponse, decider *nodepb.Node, err error) {
 	members := m.options.ConfiguredMembers
-	reports := make([]*nodepb.ProbeResponse, len(members))
+	reports = make([]*nodepb.ProbeResponse, len(members))
 	var probes errgroup.Group
 	for index, name := range members {
 		probes.Go(func() error {
@@ -106,11 +124,8 @@ func (m *Manager) ProbeConfiguredMembers(ctx context.Context) (nodes []*nodepb.N
 	if err := probes.Wait(); err != nil {
 		return nil, nil, err
 	}
-	for _, report := range reports {
-		nodes = append(nodes, report.Node)
-	}
 	decider, err = selectDecider(reports, reports[slices.Index(members, m.options.Self.Name)])
-	return nodes, decider, err
+	return reports, decider, err
 }
 
 // selectDecider takes the reports of the members that own lists, in name order. No member may list another node. The lists may

@@ -27,6 +27,9 @@ func (s *membershipService) Probe(ctx context.Context, request *nodepb.ProbeRequ
 	if own := options.Credentials.GetOwnDenyList(); own.Hash != request.DenyListHash {
 		response.DenyList = &nodepb.DenyList{Hash: own.Hash, Entries: own.Entries}
 	}
+	if options.Host != nil {
+		response.ComparedShards = options.DescribeComparedShards(request.DescribePositions)
+	}
 	if current == nil {
 		response.ConfiguredMembers = options.ConfiguredMembers
 		return response, nil
@@ -50,9 +53,6 @@ func (s *membershipService) Probe(ctx context.Context, request *nodepb.ProbeRequ
 		if replica := options.Host.Replica(uint32(group)); replica == nil || !replica.IsDurableVoterAmong(placed.StoreIds) {
 			response.UnsettledGroups = append(response.UnsettledGroups, uint32(group))
 		}
-	}
-	if options.Host != nil {
-		response.ComparedShards = options.DescribeComparedShards(request.DescribePositions)
 	}
 	if options.ReportBacklog != nil {
 		response.BacklogReport, response.Disk = options.ReportBacklog(), options.ReportDisk()
