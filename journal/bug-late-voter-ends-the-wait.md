@@ -63,3 +63,20 @@ backups know nothing. If only a silent voter knows it, 2 cannot hold in the prev
 thresholds. These and `TestColdStartRuleForAWithdrawal` must fail for ten mutants.
 
 Checks and writes do no more work. If three of six voters reboot while a fourth is down for over 3 s, the two running ones now need the vault too, even if the fourth returns.
+Seconds from the last start until every started store is ready, with six voters of which b2 stays dead, in one run each on a busy machine:
+
+| Rebooted | Before, 6 shards | Now, 6 shards | Before, 60 shards | Now, 60 shards |
+|---|---|---|---|---|
+| Five | 0.7 | 0.7 | 1.0 | 0.8 |
+| Three | 0.6 | 4.0 | 0.6 | 4.3 |
+
+With the vault down, a rolling upgrade from 61c3ceb4 with reboots of whole zones took 0.2 to 0.4 s for each step.
+
+## What the argument does not cover
+
+Both cases come from reading the code, and neither was reproduced.
+
+- A voter that resumes from a [snapshot of its memory](bug-memory-snapshot-skips-the-wait.md) waits again, but is not verified again, so it votes without its later acknowledgements. With a lagging voter, it can overwrite a write on a
+  third that did not know of the commit. A new verification after every gap would stop three voters for an operator whenever one pauses while another is down.
+- A leader can commit a write with the previous voters alone, in the moment before it applies a promotion that precedes the write in its log. If that whole majority is rolled back and the others have only the promotion,
+  Raft completes the change by itself, and the compared voters may be in every quorum of the new set.
