@@ -7,7 +7,7 @@ and `cancel` 4 s into the wait, because they had no grants. The vault's calls ha
 
 **Cause.** Only the path of ordinary writes tested the wait.
 
-**Fix.** Every call on a restore job needs a quorum of ended waits, as a write does. The merge of a recovery is exempt, because the wait may depend on it.
+**Fix.** Every call on a restore job needs a quorum of ended waits, as a write does. The merge of a recovery is exempt, because the wait may depend on it, and so is the vault's reading of the jobs, which ends a merge.
 
 **Test.** `TestColdStartRuleForTheVault`, with a mutant.
 

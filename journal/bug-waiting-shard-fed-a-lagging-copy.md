@@ -15,6 +15,8 @@ history gets the entries as before, and reports the fork. A moved replica and a 
 | Propose no entry during the wait | The vault needs one to see the fork. |
 | Withhold only the idle entries | It needs a second cursor that reads ahead. The writes stay on the stores' disks meanwhile anyway. |
 
+**A mistake.** The first version also withheld entries from a copy that had reported a fork of left-out stores. Only an entry withdraws that report, so `TestLostStoresRefuseWithAndWithoutTheVault` waited forever. Such a copy is now fed.
+
 **Test.** `TestColdStartRuleForTheFeed`, with three mutants.
 
 **Cost.** A few atomic reads for each batch of the feed. After a restart of all stores, a single running copy archives nothing until a second one returns.

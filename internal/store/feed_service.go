@@ -69,8 +69,8 @@ func (s *feedService) DescribeFeed(ctx context.Context, _ *nodepb.DescribeFeedRe
 }
 
 func (s *feedService) ReadImage(request *nodepb.SnapshotRequest, stream nodepb.FeedService_ReadImageServer) error {
-	copyName, _ := s.store.identifyCopy(stream.Context()) // Without a name, the caller has no head.
-	if found := s.store.getReplica(request.GetShard()); found != nil && found.canServe() && found.isWithheldFrom(copyName) {
+	caller, _ := s.store.options.IdentifyCaller(stream.Context()) // The server has authenticated it.
+	if found := s.store.getReplica(request.GetShard()); found != nil && found.canServe() && found.isWithheldFrom(caller) {
 		return status.Errorf(codes.Unavailable, "shard=%d is in its cold-start wait", request.GetShard())
 	}
 	return s.store.readView(request.GetShard(), func(view *statedb.View) error { return streamRows(view, nil, stream.Send) })

@@ -13,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/transport"
 )
 
@@ -35,8 +36,7 @@ const (
 type feedStream struct {
 	cursor logCursor
 	stream nodepb.FeedService_PullEntriesServer
-	// copyName is empty for a caller that is no vault copy.
-	copyName string
+	caller pki.Identity
 	// sentCommitTime is that of the last entry sent, or zero.
 	sentCommitTime int64
 	// sendTime is when the last batch left the pacer.
@@ -55,7 +55,7 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 		return err
 	}
 	feed := &feedStream{cursor: logCursor{replica: replica, sequence: request.GetFirstSequence()}, stream: stream}
-	feed.copyName, _ = s.store.identifyCopy(stream.Context())
+	feed.caller, _ = s.store.options.IdentifyCaller(stream.Context()) // The server has authenticated it.
 	if required := request.GetRequiredSequence(); required != 0 {
 		start, err := replica.findRunStart(required)
 		if err != nil {
@@ -95,7 +95,7 @@ func (s *feedService) PullEntries(request *nodepb.PullEntriesRequest, stream nod
 
 // sendCommittedEntries sends the entries that had committed when it was called, and possibly more, unless they are withheld.
 func (f *feedStream) sendCommittedEntries() error {
-	for last := f.cursor.replica.committed.Load().GetPosition().GetSequence(); f.cursor.sequence <= last && !f.cursor.replica.isWithheldFrom(f.copyName); {
+	for last := f.cursor.replica.committed.Load().GetPosition().GetSequence(); f.cursor.sequence <= last && !f.cursor.replica.isWithheldFrom(f.caller); {
 		entries, err := f.cursor.readNextOrSaved()
 		if err == nil && len(entries) > 0 {
 			err = f.paceCatchUp(f.stream.Context(), entries)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 )
 
@@ -259,24 +260,24 @@ func TestColdStartRuleForTheFeed(t *testing.T) {
 	c := startColdCluster(t)
 	c.rebootAll()
 	node, second := c.nodes[0], c.nodes[1]
-	found := node.store.getReplica(0)
+	found, caller := node.store.getReplica(0), pki.Identity{Copy: "a"}
 	node.reportHead("a", c.archived)
-	require.True(t, found.isWithheldFrom("a"), "rule 18: lagging copy")
+	require.True(t, found.isWithheldFrom(caller), "rule 18: lagging copy")
 	ctx := metadata.AppendToOutgoingContext(newContext(t), copyHeader, "a")
 	image, err := node.feed.ReadImage(ctx, &nodepb.SnapshotRequest{})
 	require.NoError(t, err)
 	_, err = image.Recv()
 	require.ErrorContains(t, err, "cold-start wait", "rule 18: image")
 	// The stream is nil, so it must not be used.
-	feed := &feedStream{cursor: logCursor{replica: found, sequence: 1}, copyName: "a"}
+	feed := &feedStream{cursor: logCursor{replica: found, sequence: 1}, caller: caller}
 	require.NotPanics(t, func() { require.NoError(t, feed.sendCommittedEntries()) }, "rule 18: entries")
 	node.reportHead("a", c.lost)
-	require.False(t, found.isWithheldFrom("a"), "a copy needs an entry to report the fork")
+	require.False(t, found.isWithheldFrom(caller), "a copy needs an entry to report the fork")
 
 	node.endWait(c.archived)
-	require.False(t, found.isWithheldFrom("a"), "the last survivor feeds the vault")
+	require.False(t, found.isWithheldFrom(caller), "the last survivor feeds the vault")
 	c.peerReports.Store(second.id, &nodepb.ProbeResponse{ComparedShards: second.store.DescribeComparedShards(true)})
-	require.True(t, found.isWithheldFrom("a"), "rule 18: feed of a lagging voter")
+	require.True(t, found.isWithheldFrom(caller), "rule 18: feed of a lagging voter")
 }
 
 func TestColdStartRuleForAWithdrawal(t *testing.T) {

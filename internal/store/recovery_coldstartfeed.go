@@ -4,18 +4,23 @@ import (
 	"slices"
 
 	"github.com/tessaly/registry/internal/core/logentry"
+	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/pki"
 )
 
 // isWithheldFrom reports whether the vault copy must not archive the replica's history yet. A copy that lags would follow a
 // rolled-back shard, and then contradict the copies that have the lost writes. One whose head the history lacks refuses the
-// entries, and needs them to report the fork.
-func (r *replica) isWithheldFrom(copyName string) bool {
+// entries, and needs them to report the fork. One that has reported a fork needs an entry to withdraw that.
+func (r *replica) isWithheldFrom(caller pki.Identity) bool {
 	// A moved replica may never end its wait, and may have the only backlog.
 	if !r.mayFollowBackups() || !r.isPlaced() {
 		return false
 	}
-	head, isInOtherEpoch := r.store.copyReports.getHead(copyName, r.shard)
-	return !isInOtherEpoch && r.includesPositions([]*logentry.Position{head})
+	head, isInOtherEpoch := r.store.copyReports.getHead(caller.Copy, r.shard)
+	hasReportedFork := slices.ContainsFunc(r.store.options.Topology.ListContradictions(r.shard), func(listed *nodepb.Contradiction) bool {
+		return listed.GetWitness() == copyPrincipalPrefix+caller.Name
+	})
+	return !isInOtherEpoch && !hasReportedFork && r.includesPositions([]*logentry.Position{head})
 }
 
 func (r *replica) mayFollowBackups() bool {

@@ -62,6 +62,8 @@ type restoreEvaluator[Request restoreRequest] func(registry.Reader, registry.Env
 type restoreCall struct {
 	store *Store
 	tasks []Task
+	// isServedDuringWait exempts the call from the cold-start wait.
+	isServedDuringWait bool
 	// response is that of the last evaluated task.
 	response *nodepb.RestoreJobsResponse
 }
@@ -77,7 +79,7 @@ func addRestoreTask[Request restoreRequest](call *restoreCall, task Task, reques
 			return registry.Outcome{}, status.Errorf(codes.PermissionDenied, "the store's deny list has the certificate of principal=%q", sent.GetPrincipal().GetName())
 		}
 		// A rolled-back shard may have lost a job's cancellation, and a recovery would discard the call's entry.
-		if err := call.store.checkColdStartEnded(request.GetShard()); err != nil {
+		if err := call.store.checkColdStartEnded(request.GetShard()); err != nil && !call.isServedDuringWait {
 			return registry.Outcome{}, err
 		}
 		outcome, err := evaluate(reader, environment, request)
@@ -142,7 +144,10 @@ func (s *restoreControlService) CancelRestoreJob(ctx context.Context, request *n
 }
 
 func (s *restoreApplyService) GetRestoreJobs(ctx context.Context, request *nodepb.GetRestoreJobsRequest) (*nodepb.RestoreJobsResponse, error) {
-	return submitRestoreCall(ctx, s.store, buildControlTask(""), request, registry.GetRestoreJobs)
+	// A copy would otherwise repeat its whole merge into a recovered shard for as long as that waits.
+	call := &restoreCall{store: s.store, isServedDuringWait: true}
+	addRestoreTask(call, buildControlTask(""), request, registry.GetRestoreJobs)
+	return call.submit(ctx, request.GetShard())
 }
 
 func (s *restoreApplyService) CancelRestoreJob(ctx context.Context, request *nodepb.CancelRestoreJobRequest) (*nodepb.RestoreJobsResponse, error) {
