@@ -14,6 +14,9 @@ which a recovery took to mean that it included that history.
 **Fix.** Writes and stale reads need a quorum of ended waits, once in each term. A recovery reads the surviving log backward to the time of the vault's newest entry. If the log lacks that entry and has no write after
 it, the vault's state is the source.
 
+A later model-run test let the shard wait until its log was truncated, and the idle entries won again, in 7 of 7 runs with one retained segment. If the log no longer reaches that time and has no write, the
+shard's recorded discontinuities now decide whether it lacks the vault's entry. A write in the truncated part is then not seen. It takes a shard that served after its rollback, and the vault's writes are known to be lost otherwise.
+
 | Option | Why not |
 |---|---|
 | Propose no idle entry during the wait | It was built first. The vault needs one entry to see the fork, and one in each term to read the shard's recovery row, so enough elections still outgrow a short loss. |

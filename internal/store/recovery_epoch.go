@@ -105,7 +105,7 @@ func (b *epochBuilder) installNewestState() error {
 	}
 	isArchiveNewer := b.Archived.isNewerThan(own.GetEpoch(), b.own)
 	if archived := b.Archived.getPosition(); !isArchiveNewer && archived != nil && b.Archived.Epoch == own.GetEpoch() {
-		if isArchiveNewer, err = b.retired.hasPassedWithoutWrites(b.own, archived); err != nil {
+		if isArchiveNewer, err = b.hasPassedWithoutWrites(archived); err != nil {
 			return err
 		}
 	}

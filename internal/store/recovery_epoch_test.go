@@ -196,15 +196,23 @@ func stageSnapshot(t *testing.T, source, target *testNode) error {
 func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 	t.Parallel()
 	const epoch = 1 << 40
-	for name, test := range map[string]struct{ isRolledBack, hasLaterWrite, expectsVault bool }{
+	for name, test := range map[string]struct{ isRolledBack, hasLaterWrite, isTruncated, expectsVault bool }{
 		"rolled back":                {isRolledBack: true, expectsVault: true},
 		"rolled back, later written": {isRolledBack: true, hasLaterWrite: true},
 		"same history":               {},
+		"rolled back, truncated":     {isRolledBack: true, isTruncated: true, expectsVault: true},
+		"same history, truncated":    {isTruncated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			survivor := startCluster(t, nil).waitForLeader(0)
+			cluster := startCluster(t, nil)
+			survivor := cluster.waitForLeader(0)
 			head := proto.CloneOf(survivor.writeAndProbe("shared"))
+			if test.isTruncated {
+				// The first entry of the next term is a discontinuity.
+				cluster.transferLeadership(survivor, cluster.listOtherNodes(survivor)[0])
+				survivor = cluster.waitForLeader(0)
+			}
 			if test.isRolledBack {
 				head = &logentry.Position{Sequence: head.GetSequence() + 1, CommitTime: head.GetCommitTime() + 1, Hash: []byte("lost")}
 			}
@@ -215,6 +223,15 @@ func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 				require.NoError(t, err)
 				if index == 2 && test.hasLaterWrite {
 					survivor.write(buildCreateAccount("later", nil))
+				}
+			}
+			if found := survivor.store.getReplica(0); test.isTruncated {
+				require.NoError(t, survivor.store.waitForCommittedEntries(newContext(t), 0))
+				found.snapshotIndex.Store(found.applier.applied.get().GetIndex())
+				if test.isRolledBack {
+					row, err := found.readAllDiscontinuities()
+					require.NoError(t, err)
+					head.Sequence, head.CommitTime = row.GetDiscontinuities()[0].GetSequence(), row.GetDiscontinuities()[0].GetCommitTime()-1
 				}
 			}
 			require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{

@@ -86,10 +86,11 @@ func (l *survivingLog) hasInTail(position *logentry.Position) bool {
 		})
 }
 
-// hasPassedWithoutWrites reports whether log lacks the entry at a committed position, and has no write after
+// hasPassedWithoutWrites reports whether the surviving log lacks the entry at a committed position, and has no write after
 // its time. Voters that started from backups add an idle entry each second, so their history soon is the longer one.
-func (r *replica) hasPassedWithoutWrites(log *survivingLog, position *logentry.Position) (bool, error) {
-	for entry, err := range r.scanBackward(log) {
+// If the log starts after that time, the discontinuities decide whether the history lacks the entry.
+func (b *epochBuilder) hasPassedWithoutWrites(position *logentry.Position) (bool, error) {
+	for entry, err := range b.retired.scanBackward(b.own) {
 		switch {
 		case err != nil:
 			return false, err
@@ -99,7 +100,12 @@ func (r *replica) hasPassedWithoutWrites(log *survivingLog, position *logentry.P
 			return false, nil
 		}
 	}
-	return false, nil
+	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
+	if err != nil {
+		return false, err
+	}
+	discontinuities, err := decodeDiscontinuities(value)
+	return discontinuities.Excludes(position), err
 }
 
 // hasWrite is false for the shard's own entries, and for revocations that a vault copy has sent.
