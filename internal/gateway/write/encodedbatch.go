@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"iter"
 
 	"github.com/go-faster/jx"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -20,15 +21,17 @@ const maxSampleBytes = 1 << 10
 
 // Encoding is the format of a request.
 type Encoding struct {
-	// findFirst returns the first element of a repeated field of messages, or nil if that is absent or malformed.
-	findFirst func(encoded []byte, field protoreflect.FieldDescriptor) []byte
+	// scanElements yields the elements of a repeated field of messages, up to the first malformed one.
+	scanElements func(encoded []byte, field protoreflect.FieldDescriptor) iter.Seq[[]byte]
+	// findKind returns the first field that an encoded Operation sets, or nil.
+	findKind  func(encoded []byte) protoreflect.FieldDescriptor
 	unmarshal func(encoded []byte, message proto.Message) error
 }
 
 // The encodings of the public API.
 var (
-	ProtobufEncoding = Encoding{findFirst: findFirstProtobufElement, unmarshal: proto.Unmarshal}
-	JSONEncoding     = Encoding{findFirst: findFirstJSONElement, unmarshal: protojson.Unmarshal}
+	ProtobufEncoding = Encoding{scanElements: scanProtobufElements, findKind: findProtobufKind, unmarshal: proto.Unmarshal}
+	JSONEncoding     = Encoding{scanElements: scanJSONElements, findKind: findJSONKind, unmarshal: protojson.Unmarshal}
 )
 
 // earlyTurn is the share that a batch has taken before it was decoded.
@@ -40,8 +43,8 @@ type earlyTurn struct {
 type earlyTurnKey struct{}
 
 // BeginBatch returns the context for a call that may be a batch or an import, and a function that must precede the decoding of its
-// request into message. That waits for the batch's turn, so that an excess of batches costs no decoding. It takes the first operation
-// to be typical, and admitBatch corrects that.
+// request into message. That waits for the batch's turn, so that an excess of batches costs no decoding. It estimates the cost from
+// the first operation, and admitBatch corrects that.
 func (w *Writer) BeginBatch(ctx context.Context, encoding Encoding) (_ context.Context, admit func(message proto.Message, encoded []byte) error) {
 	turn := new(earlyTurn)
 	return context.WithValue(ctx, earlyTurnKey{}, turn), func(message proto.Message, encoded []byte) (err error) {
@@ -58,8 +61,14 @@ func (w *Writer) BeginBatch(ctx context.Context, encoding Encoding) (_ context.C
 
 // estimateBatch returns the operations that the shards would evaluate, or zero for any other request.
 func (w *Writer) estimateBatch(encoding Encoding, message proto.Message, encoded []byte) (operationCount int, isRevocation bool) {
+	scanElements := func(name protoreflect.Name) iter.Seq[[]byte] {
+		return encoding.scanElements(encoded, message.ProtoReflect().Descriptor().Fields().ByName(name))
+	}
 	findFirst := func(name protoreflect.Name) (first []byte, length int) {
-		if first = encoding.findFirst(encoded, message.ProtoReflect().Descriptor().Fields().ByName(name)); len(first) == 0 {
+		for first = range scanElements(name) {
+			break
+		}
+		if len(first) == 0 {
 			return nil, 0
 		}
 		return first, min(len(encoded)/len(first), registry.MaxBatchOperations)
@@ -77,40 +86,90 @@ func (w *Writer) estimateBatch(encoding Encoding, message proto.Message, encoded
 		if len(first) <= maxSampleBytes {
 			_ = encoding.unmarshal(first, &sample) // The decoding of the batch reports the error.
 		}
-		return length * w.countShardOperations(&sample), registry.IsRevocation(&sample)
+		return length * w.countShardOperations(&sample), encoding.hasOnlyRevocations(scanElements("operations"))
 	default:
 		return 0, false
 	}
 }
 
-func findFirstProtobufElement(encoded []byte, field protoreflect.FieldDescriptor) []byte {
-	for len(encoded) > 0 {
-		number, wireType, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			break
+// hasOnlyRevocations reads only the kind of each operation. A mixed batch must not take a turn from the batches of revocations.
+func (e Encoding) hasOnlyRevocations(operations iter.Seq[[]byte]) bool {
+	var previous protoreflect.FieldDescriptor
+	for encoded := range operations {
+		kind := e.findKind(encoded)
+		if kind == nil || kind != previous && !isRevocationKind(kind) {
+			return false
 		}
-		if number == field.Number() && wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			element, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			return element
+		previous = kind
+	}
+	return true
+}
+
+func isRevocationKind(kind protoreflect.FieldDescriptor) bool {
+	operation := new(tessalyv1.Operation)
+	operation.ProtoReflect().Mutable(kind)
+	return registry.IsRevocation(operation)
+}
+
+// getOperationKinds returns the fields of the oneof Operation.kind, which are all messages.
+func getOperationKinds() protoreflect.FieldDescriptors {
+	return (*tessalyv1.Operation)(nil).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
+}
+
+func findProtobufKind(encoded []byte) protoreflect.FieldDescriptor {
+	number, _, _ := protowire.ConsumeTag(encoded)
+	return getOperationKinds().ByNumber(number)
+}
+
+func findJSONKind(encoded []byte) protoreflect.FieldDescriptor {
+	input := jx.DecodeBytes(encoded)
+	members, err := input.ObjIter()
+	for err == nil && members.Next() {
+		if input.Next() == jx.Null {
+			err = input.Skip()
+		} else if kind := getOperationKinds().ByJSONName(string(members.Key())); kind != nil {
+			return kind
+		} else {
+			return getOperationKinds().ByTextName(string(members.Key()))
 		}
-		encoded = encoded[size:]
 	}
 	return nil
 }
 
-func findFirstJSONElement(encoded []byte, field protoreflect.FieldDescriptor) []byte {
-	input := jx.DecodeBytes(encoded)
-	members, err := input.ObjIter()
-	for err == nil && members.Next() {
-		if string(members.Key()) != field.JSONName() {
-			err = input.Skip()
-		} else if elements, err := input.ArrIter(); err == nil && elements.Next() {
-			element, _ := input.Raw() // It is empty after an error.
-			return element
-		} else {
-			break
+func scanProtobufElements(encoded []byte, field protoreflect.FieldDescriptor) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for remaining := encoded; len(remaining) > 0; {
+			number, wireType, size := protowire.ConsumeField(remaining)
+			if size < 0 {
+				return
+			}
+			if number == field.Number() && wireType == protowire.BytesType {
+				_, _, tagSize := protowire.ConsumeTag(remaining)
+				if element, _ := protowire.ConsumeBytes(remaining[tagSize:]); !yield(element) {
+					return
+				}
+			}
+			remaining = remaining[size:]
 		}
 	}
-	return nil
+}
+
+func scanJSONElements(encoded []byte, field protoreflect.FieldDescriptor) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		input := jx.DecodeBytes(encoded)
+		members, err := input.ObjIter()
+		for err == nil && members.Next() {
+			if string(members.Key()) != field.JSONName() {
+				err = input.Skip()
+				continue
+			}
+			elements, err := input.ArrIter()
+			for err == nil && elements.Next() {
+				if element, err := input.Raw(); err != nil || !yield(element) {
+					return
+				}
+			}
+			return
+		}
+	}
 }

@@ -99,3 +99,36 @@ func TestRefusalsOfCallersThatRepeatAtOnceArePaced(t *testing.T) {
 		require.Equal(t, pacedRefusalLatency, time.Since(startTime))
 	})
 }
+
+func TestEncodedBatchIsARevocationOnlyIfEveryOperationIs(t *testing.T) {
+	writer := buildRefusingWriter(nil)
+	revocations := []*tessalyv1.Operation{
+		{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{TokenId: "first"}}},
+		{Kind: &tessalyv1.Operation_RotateToken{RotateToken: &tessalyv1.RotateTokenRequest{TokenId: "second"}}},
+		{Kind: &tessalyv1.Operation_RevokeAccount{RevokeAccount: &tessalyv1.RevokeAccountRequest{Name: "payments"}}},
+		{Kind: &tessalyv1.Operation_RevokeAccountTokens{RevokeAccountTokens: new(tessalyv1.RevokeAccountTokensRequest)}},
+	}
+	for name, format := range map[string]struct {
+		encoding Encoding
+		marshal  func(proto.Message) ([]byte, error)
+	}{
+		"protobuf":         {ProtobufEncoding, proto.Marshal},
+		"JSON":             {JSONEncoding, protojson.Marshal},
+		"JSON field names": {JSONEncoding, protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal},
+	} {
+		isRevocationBatch := func(operations []*tessalyv1.Operation) bool {
+			request := &tessalyv1.BatchWriteRequest{RequestId: "request", Operations: operations}
+			encoded, err := format.marshal(request)
+			require.NoError(t, err)
+			_, isRevocation := writer.estimateBatch(format.encoding, request, encoded)
+			return isRevocation
+		}
+		assert.True(t, isRevocationBatch(revocations), "format=%s", name)
+		for index := range len(revocations) + 1 {
+			assert.False(t, isRevocationBatch(slices.Insert(slices.Clone(revocations), index, buildLedgerDeletion())), "format=%s deletion_index=%d", name, index)
+		}
+	}
+	const operation = `{"issue_token": null, "revoke_token": {"token_id": "first"}}`
+	_, isRevocation := writer.estimateBatch(JSONEncoding, new(tessalyv1.BatchWriteRequest), []byte(`{"operations": [`+operation+`,`+operation+`]}`))
+	assert.True(t, isRevocation, "a null member sets no kind")
+}
