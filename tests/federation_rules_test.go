@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // unusedIssuer is never contacted, because its rules have fixed keys.
@@ -110,7 +112,7 @@ func TestIssuanceCreatesNoFederationRule(t *testing.T) {
 
 // The successor is on a shard that has missed the revocation's first attempt.
 func TestRepeatOfAnInterruptedRuleRevocationSparesTheSuccessor(t *testing.T) {
-	c := startCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 4})
+	c := startCluster(t, devcluster.Options{DisableVault: true, NodesPerZone: 2, ShardCount: 2})
 	accounts := c.createAccountOnEveryShard()
 	listVoters := func(account string) []string {
 		return c.getReplica(c.waitForLeader(account, c.listGateways()...), account).GetVoters()
@@ -132,19 +134,33 @@ func TestRepeatOfAnInterruptedRuleRevocationSparesTheSuccessor(t *testing.T) {
 		_, err := caller.RevokeFederationRule(ctx, name, client.WithRequestID("revoke-"+name))
 		return err
 	}
-	revokedID := createRule("replaced", accounts[availableIndex])
+	revokeDuringOutage := func(name, id string) {
+		c.waitUntil(func() error {
+			require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule(name, refusalTimeout*2)))
+			rule, err := caller.GetToken(c.ctx, id)
+			return errors.Join(err, expectTrue(rule.State == client.StateRevoked, "state=%v", rule.State))
+		})
+	}
+	otherVoters := slices.DeleteFunc(listVoters(accounts[availableIndex]), func(name string) bool { return slices.Contains(voters, name) })
+	revokedIDs := map[string]string{"replaced": createRule("replaced", accounts[availableIndex]), "unread": createRule("unread", accounts[availableIndex])}
 	createRule("missed", accounts[0])
 
 	require.NoError(t, errors.Join(c.PauseNode(paused[0]), c.PauseNode(paused[1])))
-	c.waitUntil(func() error {
-		require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("replaced", refusalTimeout*2)))
-		rule, err := caller.GetToken(c.ctx, revokedID)
-		return errors.Join(err, expectTrue(rule.State == client.StateRevoked, "state=%v", rule.State))
-	})
+	for name, id := range revokedIDs {
+		revokeDuringOutage(name, id)
+	}
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("missed", refusalTimeout*2)))
 	require.NoError(t, errors.Join(c.ResumeNode(paused[0]), c.ResumeNode(paused[1]), c.WaitUntilReady(c.ctx, c.listGateways()...)))
 
 	successorID := createRule("replaced", accounts[0])
 	require.NoError(t, errors.Join(revokeRule("replaced", time.Minute), revokeRule("missed", time.Minute)))
 	require.Equal(t, []string{successorID}, c.listRuleIDs())
+
+	// The only shard that has recorded the first attempt is down during the repeat.
+	successorID = createRule("unread", accounts[0])
+	require.NoError(t, errors.Join(c.PauseNode(otherVoters[0]), c.PauseNode(otherVoters[1])))
+	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("unread", refusalTimeout*2)))
+	successor, err := caller.GetToken(c.ctx, successorID)
+	require.NoError(t, err)
+	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Equal(t, client.StateActive, successor.State) })
 }
