@@ -1,6 +1,6 @@
 # A model-run review of changed tests
 
-A language model that wrote none of this code read each hunk that removes or alters a line of a test, a checker or the simulation, from 61c3ceb4 through 6cb8dd5b. It asked whether the test is as
+A language model that wrote none of this code read each hunk that removes or alters a line of a test, a checker or the simulation, from 61c3ceb4 through 752deec9. It asked whether the test is as
 strict as before, follows an intended change, or is looser. It read the differences between 61c3ceb4, f6611218 and the end. A test that was both added and changed between two of them was only screened for removed
 assertions, by a script. The review found no wrong answer or loss.
 
