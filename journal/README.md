@@ -37,9 +37,11 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [`recovery approve` succeeded although a shard still waited](bug-approval-succeeded-without-a-shard.md)
 - [Archived bytes counted twice against the vault's space](bug-archived-bytes-counted-twice.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
+- [Backups from before the bootstrap served an empty shard](bug-backup-from-before-the-bootstrap.md)
 - [An overload of batches was never refused](bug-batch-overload-collapses-goodput.md)
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
 - [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
+- [Blocking a thief's admin tokens left accounts damaged, or was silently partial](bug-block-of-descendants.md)
 - [A restore recreated deleted tokens of a blocked token's account](bug-block-recreated-sibling-tokens.md)
 - [A drain without a target gave no reason](bug-blocked-drain-gave-no-reason.md)
 - [A restore brought back a blocked thief's undone tokens](bug-blocked-principals-writes-came-back.md)
@@ -174,6 +176,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [The writes of a thief's admin token counted as legitimate](bug-minted-admin-tokens-were-legitimate.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [A restore accepted a mistyped principal to block](bug-mistyped-block-was-accepted.md)
+- [Mixed batches took the turns of revocation batches](bug-mixed-batches-took-revocation-turns.md)
 - [The limit of four moves was both too strict and too weak](bug-move-capacity.md)
 - [A move or a snapshot deleted the intact replica](bug-move-deleted-the-intact-replica.md)
 - [The revocation of a name visited all of its deleted UIDs](bug-name-revocation-visited-every-uid.md)
@@ -276,6 +279,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A restarted store reported its full disk as free](bug-restarted-store-reported-free-space.md)
 - [A reboot left no seal after a voter's restart](bug-restarted-voter-counted-as-stopping.md)
 - [Restarts could move the vault's clock ahead unnoticed](bug-restarts-advanced-the-vault-clock.md)
+- [Restore calls skipped the cold-start wait](bug-restore-calls-skipped-the-wait.md)
 - [A restore silently dropped federation rules](bug-restore-dropped-federation-rules.md)
 - [One restore did not recreate a revoked token's record](bug-restore-lacked-a-revoked-token.md)
 - [A restore was quadratic in an account's principals](bug-restore-quadratic-in-principals.md)
@@ -380,6 +384,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A verification hung on a stalled copy](bug-verification-hung-on-a-stalled-copy.md)
 - [A verification passed with a lost segment](bug-verification-passed-with-a-lost-segment.md)
 - [`verify` misjudged expiry after a step of the machine's clock](bug-verify-misjudged-expiry-after-a-clock-step.md)
+- [A waiting shard fed a lagging vault copy, and the recovery lost archived writes](bug-waiting-shard-fed-a-lagging-copy.md)
 - [An expiry watermark that is ahead of the clocks stays there](bug-watermark-is-ahead-of-the-clocks.md)
 - [A full batch of revocations by SHA-256 never completed](bug-wildcards-overload-every-shard.md)
 - [A withdrawn signing key obtained tokens](bug-withdrawn-signing-key.md)
