@@ -33,6 +33,9 @@ later reports of the vault end. Then 3 holds, so every verification that complet
 
 A waiting replica also forgets a voter's position when that voter no longer reports an ended wait. It could otherwise be part of the majority in 3, and end its wait by reports from before the rollback.
 
+After a verification that did not resume, it also ignores every probe that was sent before that ended. A model-run test found the need for this: the holder's disk was stalled, so it never withdrew, and the others' last reports from
+before their withdrawal ended a backup's wait in 4 of 8 runs. No revoked token was valid in them. The rule costs a rebooted voter one more probe, about 0.2 s.
+
 ## Why it is sound
 
 Let a majority Q have committed a write. The claim is that no quorum serves without the write, unless one of its members has compared with the vault since. Call a moment at which a majority is uncompared a *cold moment*.

@@ -18,7 +18,7 @@ assertions, by a script. The review found no wrong answer or loss.
 | `TestRestoreToALostHistoryReappliesItsRevocation`, new | No process test had a restore that itself reapplies a revocation. | See below. | No `sendLostRevocations` |
 
 The test of the overload also failed 3 of about 2,000 runs, with a latency of 2.5 s. The second batch had overtaken the first, whose latency the limiter then took for that of an idle cluster. That doubled the target for the
-whole overload. The limiter still does so, and the test now orders the two batches. It then passed 2,083 of 2,083 runs. No second reader has read that change.
+whole overload. The limiter still does so, and the test now orders the two batches. It then passed 2,083 of 2,083 runs. A second model has read that change: the bounds are as strict, but the order hides this fault of the limiter.
 
 A restore that reapplies a revocation is reachable on processes. After a rollback, the recovery's merge lowers a lost revocation of a name below the tokens that were issued since. A restore to a time in the lost history sends it again with its
 original sequence, and reports `revocations_reapplied=1`. The test first expected a token of the lost history to return as revoked. It stays unknown, as [documented](../docs/semantics.md): the live cluster has no record of its issuance.

@@ -40,6 +40,8 @@ type coldStartWait struct {
 	// startTime is on the monotonic clock. Earlier probes do not count.
 	startTime time.Duration
 	cause     waitCause
+	// awaitsVerification is set from the replica's start until the first evaluation after its verification.
+	awaitsVerification bool
 	// voterPositions has the first committed position that each other voter has reported since its own wait ended. Later ones
 	// are ignored, because a follower of a busy shard may always lack the newest.
 	voterPositions map[uint64]*logentry.Position
@@ -126,6 +128,7 @@ func (r *replica) startColdStartWait(cause waitCause) {
 		return
 	}
 	wait := &coldStartWait{startTime: r.store.options.Clock.Monotonic(), cause: cause, voterPositions: map[uint64]*logentry.Position{}}
+	wait.awaitsVerification = cause == causeStart
 	r.recordFoundedEpoch(wait)
 	r.coldStartWait.Store(wait)
 	r.store.changeCounts[r.shard].Add(1)
@@ -176,6 +179,11 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 	if !r.canServe() {
 		return waitForVerification
 	}
+	// The other voters may have withdrawn their comparisons for a verification that did not resume, which voids their earlier reports.
+	if wait.awaitsVerification && !r.raft.IsCompared() {
+		wait.startTime = r.store.options.Clock.Monotonic()
+	}
+	wait.awaitsVerification = false
 	reason := waitEnded
 	isFounder := wait.foundedEpoch != 0 && wait.foundedEpoch == r.store.options.Topology.GetShardEpoch(r.shard)
 	if isNewHistory := isFounder || wait.cause == causeStart && r.raft.HasStartedEmpty() && r.store.hasWitnessedBootstrap(); !isNewHistory {

@@ -210,6 +210,8 @@ func TestColdStartRuleForOtherVoters(t *testing.T) {
 	c.setEndedReport(third, c.archived)
 	node.requireWaitReason(WaitForVaultMajority, testProbeTime+1, "earlier probe")
 	node.requireWaitReason(waitEnded, 0, "voters in every quorum")
+	started := &coldStartWait{awaitsVerification: true, requiredIndex: 1, voterPositions: map[uint64]*logentry.Position{}}
+	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(started), "rule 18: probe from before the verification")
 	lagging := &coldStartWait{requiredIndex: 1 << 30, voterPositions: map[uint64]*logentry.Position{}}
 	require.Equal(t, WaitForVaultMajority, node.store.getReplica(0).findWaitReason(lagging), "rule 18: configuration that may be outdated")
 	c.peerReports.Delete(third.id)

@@ -35,6 +35,7 @@ func TestHistoryTestsDetectRemovedRules(t *testing.T) {
 		{"ColdStartRuleForOtherVoters", "verified voter in its wait", "recovery_coldstartstatus.go", "!r.isInColdStartWait()", true},
 		{"ColdStartRuleForOtherVoters", "voter's earlier incarnation", source, "compared.GetIncarnation() >= r.store.GetIncarnation(storeID)", true},
 		{"ColdStartRuleForOtherVoters", "earlier probe", source, "probeTime > wait.startTime", true},
+		{"ColdStartRuleForOtherVoters", "probe from before the verification", source, "wait.awaitsVerification && !r.raft.IsCompared()", false},
 		{"ColdStartRuleForOtherVoters", "one lagging voter", source, "wait.intersectsEveryQuorum(state.Configuration.Voters)", true},
 		{"ColdStartRuleForOtherVoters", "outdated configuration", source, "state.AppliedIndex >= wait.requiredIndex", true},
 		{"ColdStartRuleForOtherVoters", "change during the wait", source, "current.HasQuorum(r.hasEndedWait)", true},
