@@ -33,8 +33,9 @@ later reports of the vault end. Then 3 holds, so every verification that complet
 
 A waiting replica also forgets a voter's position when that voter no longer reports an ended wait. It could otherwise be part of the majority in 3, and end its wait by reports from before the rollback.
 
-After a verification that did not resume, it also ignores every probe that was sent before that ended. A model-run test found the need for this: the holder's disk was stalled, so it never withdrew, and the others' last reports from
-before their withdrawal ended a backup's wait in 4 of 8 runs. No revoked token was valid in them. The rule costs a rebooted voter one more probe, about 0.2 s.
+After a verification that did not resume, it also ignores every probe that was sent before that ended. A model-run test found the need for this: the holder's disk was stalled, so it never withdrew, and in 1 of about 65 runs all three
+backups ended their waits while two running voters had withdrawn. By the code, they had counted those voters' last reports. No revoked token was valid. That run was not repeated after the fix. One backup alone ended its wait in
+4 of 8 runs before, and in 2 of 6 after. The argument allows that, if the holder has replied to its verification, because a majority still waits. The rule costs a rebooted voter one more probe, about 0.2 s.
 
 ## Why it is sound
 
