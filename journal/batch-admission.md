@@ -64,7 +64,7 @@ The first version took its turn after the request was decoded. That sufficed for
 | | Also a third of the cores each for decoding and encoding, and paced reading; six runs | 70,000 to 127,000 (92,000) | 70 to 220 | 0 | 0 |
 
 Decoded batches had filled the memory budget, whose refusals are immediate. The turn now precedes the decoding, with a cost that is estimated from the first operation.
-An exact count was tried first, and dropped because it scans every refused body. A dozen admitted JSON batches still delayed heartbeats, since each computes for several time slices.
+An exact count was tried first, and dropped because it scans every refused body. Only [bodies below 32 KiB](bug-undecoded-batch-took-the-wrong-turn.md) are counted. A dozen admitted JSON batches still delayed heartbeats, since each computes for several time slices.
 Reading 512 KiB of bodies per core and [round](bug-write-flood-causes-elections.md), as in the fastest three of the six runs, made refusals take 2 s at the median and up to 6.7 s. With 4 MiB they take 0.8 s.
 
 With 60 Go clients of one batch each, 20 of 152 outcomes were unknown: a late health check had ended the attempt, and the later ones were refused. Health checks now

@@ -138,14 +138,30 @@ func (g *Gateway) RecognizeAdminToken(ctx context.Context) bool {
 	}
 	attempt := tokenAttemptPool.Get().(*tokenAttempt)
 	defer tokenAttemptPool.Put(attempt)
-	if !attempt.tryNow(identified, g.readClocks(), 0) {
-		attempt.check.shard.readUnproven(&attempt.check)
-	}
-	isRecognized := registry.HasReservedScope(attempt.response.GetScopes())
+	isRecognized := attempt.recognizeAdminToken(identified)
 	if ticket := connlimit.FromContext(ctx); isRecognized && ticket.IsAnonymous() {
 		ticket.SetPrincipal(buildTokenPrincipal(&attempt.check).GetName())
 	}
 	return isRecognized
+}
+
+// recognizePrincipal returns the name of the call's principal, or that of the connection's first one if the credential is not
+// recognized. Like the result of RecognizeAdminToken, it may be stale and must grant no access.
+func (g *Gateway) recognizePrincipal(ctx context.Context) string {
+	switch identified, err := g.identifyGRPCCaller(ctx); {
+	case err != nil:
+	case identified.adminToken != "":
+		attempt := tokenAttemptPool.Get().(*tokenAttempt)
+		defer tokenAttemptPool.Put(attempt)
+		if attempt.recognizeAdminToken(identified) {
+			return buildTokenPrincipal(&attempt.check).GetName()
+		}
+	case len(identified.certificates) > 0:
+		if identity, _, err := identified.verifyCertificate(); err == nil {
+			return identity.String()
+		}
+	}
+	return connlimit.FromContext(ctx).GetPrincipal()
 }
 
 // tokenAttempt is the reusable memory for checking a token without waiting.
@@ -165,6 +181,14 @@ func (a *tokenAttempt) tryNow(c *caller, arrival freshness.Instant, sendTime int
 		return a.check.tryID(c.adminTokenID)
 	}
 	return a.check.tryNow(c.adminToken, &a.response)
+}
+
+// recognizeAdminToken reports whether the index holds the token of c with a reserved scope, with or without a proof of freshness.
+func (a *tokenAttempt) recognizeAdminToken(c *caller) bool {
+	if !a.tryNow(c, c.gateway.readClocks(), 0) {
+		a.check.shard.readUnproven(&a.check)
+	}
+	return registry.HasReservedScope(a.response.GetScopes())
 }
 
 // filterSendTime discards a send time whose clock might stop together with the gateway's. An address does not prove the

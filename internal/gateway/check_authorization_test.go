@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
@@ -79,6 +80,23 @@ func TestAdminTokenCheckIsSharedWithNoOtherCredential(t *testing.T) {
 		other.parseAdminToken()
 		require.Equal(t, "ERROR_REASON_UNAUTHENTICATED", f.authorize(other, 10))
 	}
+}
+
+func TestPrincipalIsRecognizedFromTheCredentialOfTheCall(t *testing.T) {
+	f := newCheckFixture(t, 1)
+	recognizePrincipal := func(secret string) string {
+		return f.recognizePrincipal(metadata.NewIncomingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+secret)))
+	}
+	for _, account := range []string{"admins/first", "admins/second"} {
+		admin := caller{gateway: f.Gateway, adminToken: f.issueToken(account, "tessaly:write")}
+		admin.parseAdminToken()
+		require.Equal(t, registry.TokenPrincipalPrefix+admin.adminTokenID.String(), recognizePrincipal(admin.adminToken))
+	}
+	unknown, _ := token.Generate(f.admin.adminTokenID.Slot(), f.admin.adminTokenID.Expiry())
+	for _, secret := range []string{unknown, f.issueToken("payments/ledger", "read"), "malformed", ""} {
+		require.Empty(t, recognizePrincipal(secret))
+	}
+	require.Empty(t, f.recognizePrincipal(t.Context()))
 }
 
 // inlineResponder passes each result to a function.

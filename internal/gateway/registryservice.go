@@ -17,12 +17,12 @@ type registryService struct {
 
 // BeginProtobufBatch is write.Writer.BeginBatch for a gRPC call.
 func (g *Gateway) BeginProtobufBatch(ctx context.Context) (context.Context, func(proto.Message, []byte) error) {
-	return g.writer.BeginBatch(ctx, write.ProtobufEncoding)
+	return g.writer.BeginBatch(ctx, write.ProtobufEncoding, g.recognizePrincipal)
 }
 
 // BeginJSONBatch is write.Writer.BeginBatch for a call of the JSON API.
 func (g *Gateway) BeginJSONBatch(ctx context.Context) (context.Context, func(proto.Message, []byte) error) {
-	return g.writer.BeginBatch(ctx, write.JSONEncoding)
+	return g.writer.BeginBatch(ctx, write.JSONEncoding, g.recognizePrincipal)
 }
 
 func (s registryService) beginWrite(ctx context.Context) (*write.Request, error) {

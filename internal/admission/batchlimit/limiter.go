@@ -17,8 +17,8 @@ const (
 	MinCost = 32
 	// ImportStepCount is the operations that the shards evaluate for one imported token.
 	ImportStepCount = 3
-	// bytesPerCost of a request take about as long as one operation.
-	bytesPerCost = 1 << 10
+	// BytesPerCost of a request take about as long as one operation.
+	BytesPerCost = 1 << 10
 
 	// The batches in progress may always have minLimit, or be minRunningCount, which overlaps the stages of the write path.
 	minLimit        = 10_000
@@ -48,7 +48,7 @@ const (
 var ErrOverloaded = errors.New("batches arrive faster than the shards commit them")
 
 // ComputeCost returns the cost of a request.
-func ComputeCost(operationCount, byteCount int) int { return operationCount + byteCount/bytesPerCost }
+func ComputeCost(operationCount, byteCount int) int { return operationCount + byteCount/BytesPerCost }
 
 // Limiter admits the oldest batch of the owner that has the least in progress. TargetLatency must be set before its first use.
 // It is safe for concurrent use.

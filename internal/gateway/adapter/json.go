@@ -69,7 +69,7 @@ func (s *Services) newJSONHandler() (http.Handler, error) {
 		request.Body, body.pacer = body, pacer
 		if s.BeginBatch != nil && (request.ContentLength < 0 || request.ContentLength >= overload.MinPacedInputBytes) {
 			var batchContext context.Context
-			batchContext, body.admitBatch = s.BeginBatch(request.Context())
+			batchContext, body.admitBatch = s.BeginBatch(buildCallerContext(request, request.Header["Authorization"]))
 			request = request.WithContext(batchContext)
 		}
 		response.Header()["Cache-Control"] = noStoreValue

@@ -16,8 +16,12 @@ import (
 	"github.com/tessaly/registry/internal/core/registry"
 )
 
-// maxSampleBytes bounds the operation that is decoded ahead of its batch. Every revocation is smaller.
-const maxSampleBytes = 1 << 10
+const (
+	// maxSampleBytes bounds the operation that is decoded ahead of its batch. Every revocation is smaller.
+	maxSampleBytes = 1 << 10
+	// A request below minExtrapolatedBytes may be too small to need a turn, so its estimate must not exceed its operations.
+	minExtrapolatedBytes = batchlimit.MinCost * batchlimit.BytesPerCost
+)
 
 // Encoding is the format of a request.
 type Encoding struct {
@@ -43,17 +47,20 @@ type earlyTurn struct {
 type earlyTurnKey struct{}
 
 // BeginBatch returns the context for a call that may be a batch or an import, and a function that must precede the decoding of its
-// request into message. That waits for the batch's turn, so that an excess of batches costs no decoding. It estimates the cost from
-// the first operation, and admitBatch corrects that.
-func (w *Writer) BeginBatch(ctx context.Context, encoding Encoding) (_ context.Context, admit func(message proto.Message, encoded []byte) error) {
+// request into message. That waits for the batch's turn, so that an excess of batches costs no decoding. It estimates the cost, and
+// admitBatch corrects that. recognizePrincipal names the owner of the turn without waiting.
+func (w *Writer) BeginBatch(
+	ctx context.Context, encoding Encoding, recognizePrincipal func(context.Context) string,
+) (_ context.Context, admit func(message proto.Message, encoded []byte) error) {
 	turn := new(earlyTurn)
 	return context.WithValue(ctx, earlyTurnKey{}, turn), func(message proto.Message, encoded []byte) (err error) {
 		operationCount, isRevocation := w.estimateBatch(encoding, message, encoded)
-		if operationCount == 0 {
+		cost := batchlimit.ComputeCost(operationCount, len(encoded))
+		if operationCount == 0 || cost < batchlimit.MinCost {
 			return nil
 		}
 		turn.limiter = w.admission.batches.selectLimiter(isRevocation)
-		turn.share, err = w.waitForBatchTurn(ctx, turn.limiter, connlimit.FromContext(ctx).GetPrincipal(), batchlimit.ComputeCost(operationCount, len(encoded)))
+		turn.share, err = w.waitForBatchTurn(ctx, turn.limiter, recognizePrincipal(ctx), cost)
 		connlimit.GetCharge(ctx).ReleaseOnClose(turn.share.Release)
 		return err
 	}
@@ -64,14 +71,23 @@ func (w *Writer) estimateBatch(encoding Encoding, message proto.Message, encoded
 	scanElements := func(name protoreflect.Name) iter.Seq[[]byte] {
 		return encoding.scanElements(encoded, message.ProtoReflect().Descriptor().Fields().ByName(name))
 	}
+	isExtrapolated := len(encoded) >= minExtrapolatedBytes
 	findFirst := func(name protoreflect.Name) (first []byte, length int) {
-		for first = range scanElements(name) {
-			break
+		for element := range scanElements(name) {
+			if length++; length == 1 {
+				first = element
+			}
+			if isExtrapolated {
+				break
+			}
 		}
 		if len(first) == 0 {
 			return nil, 0
 		}
-		return first, min(len(encoded)/len(first), registry.MaxBatchOperations)
+		if isExtrapolated {
+			length = len(encoded) / len(first)
+		}
+		return first, min(length, registry.MaxBatchOperations)
 	}
 	switch message.(type) {
 	case *tessalyv1.ImportTokensRequest:
@@ -86,7 +102,12 @@ func (w *Writer) estimateBatch(encoding Encoding, message proto.Message, encoded
 		if len(first) <= maxSampleBytes {
 			_ = encoding.unmarshal(first, &sample) // The decoding of the batch reports the error.
 		}
-		return length * w.countShardOperations(&sample), encoding.hasOnlyRevocations(scanElements("operations"))
+		if operationCount = w.countShardOperations(&sample); isExtrapolated {
+			operationCount *= length
+		} else {
+			operationCount += length - 1
+		}
+		return operationCount, encoding.hasOnlyRevocations(scanElements("operations"))
 	default:
 		return 0, false
 	}

@@ -64,7 +64,7 @@ func TestBatchKeepsTheTurnThatItTookUndecoded(t *testing.T) {
 		beginBatch := func() (context.Context, error) {
 			charge := new(connlimit.Charge)
 			t.Cleanup(charge.Close)
-			ctx, admit := writer.BeginBatch(context.WithValue(t.Context(), connlimit.ChargeKey{}, charge), ProtobufEncoding)
+			ctx, admit := writer.BeginBatch(context.WithValue(t.Context(), connlimit.ChargeKey{}, charge), ProtobufEncoding, func(context.Context) string { return "" })
 			return ctx, admit(batch, encoded)
 		}
 		// The second burst is as large only if the finished batches have returned their shares.
@@ -131,4 +131,39 @@ func TestEncodedBatchIsARevocationOnlyIfEveryOperationIs(t *testing.T) {
 	const operation = `{"issue_token": null, "revoke_token": {"token_id": "first"}}`
 	_, isRevocation := writer.estimateBatch(JSONEncoding, new(tessalyv1.BatchWriteRequest), []byte(`{"operations": [`+operation+`,`+operation+`]}`))
 	assert.True(t, isRevocation, "a null member sets no kind")
+}
+
+func TestSmallEncodedBatchIsNotExtrapolatedFromItsFirstOperation(t *testing.T) {
+	writer := buildRefusingWriter(nil)
+	issuance := &tessalyv1.Operation{Kind: &tessalyv1.Operation_IssueToken{IssueToken: &tessalyv1.IssueTokenRequest{Account: "payments", Document: make([]byte, 6000)}}}
+	revocation := &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{ImportedSha256: strings.Repeat("0", 64)}}}
+	for encoding, marshal := range map[*Encoding]func(proto.Message) ([]byte, error){&ProtobufEncoding: proto.Marshal, &JSONEncoding: protojson.Marshal} {
+		for _, operations := range [][]*tessalyv1.Operation{{buildLedgerDeletion(), issuance}, {issuance, buildLedgerDeletion()}, {revocation, issuance, issuance}} {
+			request := &tessalyv1.BatchWriteRequest{Operations: operations}
+			encoded, err := marshal(request)
+			require.NoError(t, err)
+			actualCount, _ := writer.estimateBatch(*encoding, request, encoded)
+			assert.Equal(t, writer.countShardOperations(operations...), actualCount)
+		}
+	}
+}
+
+func TestEncodedBatchDoesNotWaitForTheBatchesOfAnotherPrincipal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, batch := buildRefusingWriter(nil), buildBatch(registry.MaxBatchOperations, buildLedgerDeletion)
+		defer writer.Close()
+		encoded, err := batch.MarshalVT()
+		require.NoError(t, err)
+		charge := new(connlimit.Charge)
+		defer charge.Close()
+		admitBatch := func(principalName string) error {
+			_, admit := writer.BeginBatch(context.WithValue(t.Context(), connlimit.ChargeKey{}, charge), ProtobufEncoding, func(context.Context) string { return principalName })
+			return admit(batch, encoded)
+		}
+		for err == nil {
+			err = admitBatch("bulk")
+		}
+		require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED, apierror.ReasonOf(err))
+		require.NoError(t, admitBatch("other"))
+	})
 }
