@@ -32,7 +32,7 @@ import (
 
 var mockCommitTime = timestamppb.New(time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC))
 
-// mockRegistry stores the accounts of batches, records other writes, and gives one answer to all checks.
+// mockRegistry stores the accounts of batches, denies their revocations, records other writes, and gives one answer to all checks.
 type mockRegistry struct {
 	tessalyv1.UnimplementedCheckServiceServer
 	profilePath string
@@ -48,6 +48,7 @@ type mockRegistry struct {
 	listsNoDocuments  bool
 	acceptanceTimeout time.Duration
 	recovery          *mockRecovery
+	importedDigests   []string
 }
 
 func startMockRegistry(t *testing.T) *mockRegistry {
@@ -83,7 +84,18 @@ func (m *mockRegistry) interceptCall(ctx context.Context, request any, _ *grpc.U
 	case *tessalyv1.BatchWriteRequest:
 		response := &tessalyv1.BatchWriteResponse{}
 		for _, operation := range request.Operations {
-			response.Results = append(response.Results, m.createAccount(operation.GetCreateAccount()))
+			if operation.GetRevokeToken() != nil {
+				response.Results = append(response.Results, &tessalyv1.WriteResult{Error: &tessalyv1.Error{Reason: client.ReasonPermissionDenied, Message: "denied"}})
+			} else {
+				response.Results = append(response.Results, m.createAccount(operation.GetCreateAccount()))
+			}
+		}
+		return response, nil
+	case *tessalyv1.ImportTokensRequest:
+		response := &tessalyv1.ImportTokensResponse{}
+		for _, imported := range request.Tokens {
+			m.importedDigests = append(m.importedDigests, imported.Sha256)
+			response.Results = append(response.Results, &tessalyv1.WriteResult{CommitTime: mockCommitTime, ImportOutcome: client.ImportImported})
 		}
 		return response, nil
 	case *tessalyv1.GetRecoveryRequest, *tessalyv1.AcceptLossRequest:

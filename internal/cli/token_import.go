@@ -190,8 +190,13 @@ func (i *tokenImporter) reportProgress(progress *countProgress) {
 	}
 }
 
-func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *importfile.TokenLine) error {
+func parseLineDigest(line *importfile.TokenLine) token.Digest {
 	digest, _ := token.ParseSHA256(line.Token.SHA256) // The reader has validated it.
+	return digest
+}
+
+func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *importfile.TokenLine) error {
+	digest := parseLineDigest(line)
 	content := fmt.Sprint(line.Token.Account, line.Token.Scopes, line.Token.Audiences, line.Token.ExpireTime.Unix())
 	key, current := [12]byte(digest[:]), firstLine{uint32(line.Number), uint32(maphash.String(seed, content))}
 	if first, found := i.firstLines[key]; found {
@@ -223,18 +228,18 @@ func (i *tokenImporter) startBatch(ctx context.Context, batch *tokenBatch) {
 	}()
 }
 
-// send revokes first, so that a secret which the batch both imports and revokes is never valid.
+// send revokes first, so that a secret which the batch both imports and revokes is never valid. If that revocation
+// fails, the secret is not imported, and its record gets the same error.
 func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, options client.ImportOptions) {
 	b.results = make([]client.ImportResult, len(b.lines))
-	var tokens []client.ImportedToken
 	var revocations []client.Operation
-	var tokenIndexes, revocationIndexes []int
+	var unrevokedIndexes, revocationIndexes []int
 	for index, line := range b.lines {
 		switch {
 		case line.Err != nil:
 			b.results[index].Err = &client.Error{Reason: client.ReasonInvalidArgument, Message: line.Err.Error()}
 		case !line.IsRevoked:
-			tokens, tokenIndexes = append(tokens, line.Token), append(tokenIndexes, index)
+			unrevokedIndexes = append(unrevokedIndexes, index)
 		case options.DryRun:
 			b.results[index].Outcome = client.ImportRevoked
 		default:
@@ -243,8 +248,23 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 	}
 	// Each result has its own error.
 	revoked, _ := registryClient.WriteBatch(ctx, revocations)
+	revocationErrs := make(map[token.Digest]error)
 	for position, result := range revoked {
-		b.results[revocationIndexes[position]] = client.ImportResult{WriteResult: result.WriteResult, Outcome: client.ImportRevoked, Err: result.Err}
+		index := revocationIndexes[position]
+		b.results[index] = client.ImportResult{WriteResult: result.WriteResult, Outcome: client.ImportRevoked, Err: result.Err}
+		if result.Err != nil {
+			revocationErrs[parseLineDigest(&b.lines[index])] = fmt.Errorf("not imported, because the revocation on line %d failed: %w", b.lines[index].Number, result.Err)
+		}
+	}
+	var tokens []client.ImportedToken
+	var tokenIndexes []int
+	for _, index := range unrevokedIndexes {
+		if len(revocationErrs) > 0 {
+			b.results[index].Err = revocationErrs[parseLineDigest(&b.lines[index])]
+		}
+		if b.results[index].Err == nil {
+			tokens, tokenIndexes = append(tokens, b.lines[index].Token), append(tokenIndexes, index)
+		}
 	}
 	imported, _ := registryClient.ImportTokens(ctx, tokens, options)
 	for position, result := range imported {

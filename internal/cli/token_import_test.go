@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,4 +21,14 @@ func TestImportProgressNamesTheLineAfterTheFinishedRecords(t *testing.T) {
 	progress.reportTime = time.Time{}
 	importer.reportProgress(progress)
 	require.Regexp(t, `^processed 2 tokens .*; --start-line 9 would resume`, stderr.String())
+}
+
+func TestImportOmitsASecretWhoseRevocationFailed(t *testing.T) {
+	mock, revoked, unrelated := startMockRegistry(t), client.ComputeSHA256("revoked"), client.ComputeSHA256("unrelated")
+	// The revocation has another encoding of the same digest.
+	records := "account,sha256,revoked\napp," + revoked + ",f\napp," + strings.ToUpper(revoked) + ",t\napp," + unrelated + ",f\n"
+	stdout, _ := mock.runCommand(t, getExitCode(&client.Error{Reason: client.ReasonPermissionDenied}), records, "token import -")
+	mock.runLocked(func() { require.Equal(t, []string{unrelated}, mock.importedDigests) })
+	require.Contains(t, stdout, "line 2: not imported, because the revocation on line 3 failed")
+	require.Contains(t, stdout, "Imported 1 tokens")
 }
