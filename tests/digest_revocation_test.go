@@ -99,6 +99,35 @@ func TestRevocationByDigestCoversANativeTokenThatIsImportedOnAnotherShard(t *tes
 	}
 }
 
+func TestBatchRevokesByDigestOnHealthyShardsWhileAShardIsUnreachable(t *testing.T) {
+	c := startCluster(t, avoidElections(devcluster.Options{ShardCount: 2, GatewaysPerZone: 1}))
+	names := c.createAccountOnEveryShard()
+	c.pinLeader(names[0], "a1")
+	c.pinLeader(names[1], "c1")
+	var secrets [2]string
+	for secret := "secret"; secrets[0] == "" || secrets[1] == ""; secret += "+" {
+		digest, _ := token.ComputeImportedDigest(secret)
+		secrets[digest.Slot().Shard(2)] = secret
+	}
+	c.requireImport(client.ImportImported, describeImport(names[0], secrets[0]))
+	require.NoError(t, c.CutBothWays("gateway-a1", "c1"))
+
+	request := new(tessalyv1.BatchWriteRequest)
+	for _, secret := range secrets {
+		revocation := &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256(secret)}
+		request.Operations = append(request.Operations, &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: revocation}})
+	}
+	response, err := tessalyv1.NewRegistryServiceClient(c.dialGateway("gateway-a1")).BatchWrite(c.ctx, request)
+	if err == nil && response.GetResults()[1].GetError() == nil {
+		t.Skip("an election has moved the leader of shard 1 to a reachable store")
+	}
+	t.Logf("BatchWrite: err=%v", err)
+	result := c.checkUntilAnswered(c.openGatewayClient("gateway-b1"), secrets[0])
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.False(t, result.Valid, "the alias and the token are on the healthy shard")
+	})
+}
+
 func TestRevocationOfAnImportedDigestCoversANativeTokenThatAppearsLater(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 2})
 	names := c.createAccountOnEveryShard()
