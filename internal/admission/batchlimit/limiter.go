@@ -58,8 +58,10 @@ type Limiter struct {
 	mutex       sync.Mutex
 	limit       float64
 	runningCost int
-	// baseLatency is that of the last batch that started while no other ran.
+	// baseLatency is that of the last batch that started while no other ran, or of the first that overtook it. baseShare is the
+	// former until either has a result.
 	baseLatency time.Duration
+	baseShare   *Share
 	isBurst     bool
 	// running holds the *Share of each batch that counts, oldest first.
 	running list.List
@@ -153,6 +155,9 @@ func (l *Limiter) admitWaiters() {
 		share := next.waiters.Remove(next.waiters.Front()).(*Share)
 		l.runningCost, next.runningCost, share.element = l.runningCost+share.cost, next.runningCost+share.cost, l.running.PushBack(share)
 		share.startTime, share.startCost = time.Now(), l.runningCost
+		if l.running.Len() == 1 {
+			l.baseShare = share
+		}
 		share.expiry = time.AfterFunc(expiryFactor*l.TargetLatency, share.Release)
 		close(share.admitted)
 	}
@@ -210,8 +215,9 @@ func (s *Share) RecordLatency() {
 	// By Little's law, the throughput is the cost in progress divided by the latency.
 	meanCost := float64(s.startCost+max(l.runningCost, s.cost)) / 2
 	latency := max(time.Since(s.startTime), 1)
-	if s.startCost == s.cost {
-		l.baseLatency = latency
+	// The latency of an overtaken batch includes the load that arrived after it.
+	if base := l.baseShare; s == base || base != nil && base.expiry != nil && s.expiry != nil {
+		l.baseLatency, l.baseShare = latency, nil
 	}
 	growthFactor := min(float64(l.computeTargetLatency())/float64(latency), maxGrowthFactor)
 	estimate := meanCost * growthFactor

@@ -58,7 +58,7 @@ func checkOverload(t *testing.T, isBurst bool, settleTime time.Duration) {
 			committedCount, refusedCount := 0, 0
 			for index := range callerCount {
 				if index == 1 {
-					// The latency of a first batch that another overtakes would double the target.
+					// The first batch reaches the server before the other callers start.
 					synctest.Wait()
 				} else if index == minRunningCount && !isBurst {
 					// Before the first result, only a shard's refusal bounds the queue, and this server has none.
@@ -201,4 +201,22 @@ func TestBatchesOfAStoppedShardExpire(t *testing.T) {
 		}
 		require.Zero(t, limiter.runningCost)
 	})
+}
+
+func TestOvertakenFirstBatchDoesNotRaiseTheTarget(t *testing.T) {
+	for overtakingLatency, expectedTarget := range map[time.Duration]time.Duration{
+		replyDelay: testTargetLatency, testTargetLatency: baseLatencyFactor * testTargetLatency,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := &Limiter{TargetLatency: testTargetLatency}
+			running := fillLimiter(t, limiter)
+			time.Sleep(overtakingLatency)
+			running[1].RecordLatency()
+			running[1].Release()
+			time.Sleep(testTargetLatency)
+			running[0].RecordLatency()
+			running[0].Release()
+			assert.Equal(t, expectedTarget, limiter.computeTargetLatency(), "overtaking_latency=%s", overtakingLatency)
+		})
+	}
 }
