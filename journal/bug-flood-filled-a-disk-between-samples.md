@@ -29,3 +29,14 @@ Revocations are never refused, so they can still fill a disk, and so can a store
 
 **A follow-up.** The credit is computed up to a second apart from the shortage. So a shard whose stores were already below the minimum was sometimes refused with the message
 about writes in progress, and `TestNearlyFullDisksAreKeptForRevocations` failed once. A limit from a disk at its floor now gives the message of the shortage.
+
+## Two holes in the reservation
+
+**Found by** CI, where all three stores of `TestUnpacedFloodStopsBeforeTheDisksAreFull` exited with a full disk. They had taken 165 MB of entries where 116 MB fit.
+
+| Hole | Fix | Result |
+|---|---|---|
+| A store that had just started knew no majority's disks, and had no limit until its next sample. | Its own disk is the limit meanwhile (`TestFloodIsLimitedBeforeAMajorityHasReportedItsDisk`). | This was the first guess, and not enough: 4 of 24 runs on a saturated machine still failed. |
+| An idle store measured its disk once a second, but a leader took each report to be at most 250 ms old. So the start of a flood was never charged. | Stores always measure every 250 ms, and the rule for idle ones is deleted. | 48 of 48 runs passed. |
+
+**Cost.** Three more `statfs` calls a second on an idle store.

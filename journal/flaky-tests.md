@@ -114,3 +114,6 @@ processes had about 0.5% of a core, so the thread of a reader or a sender can wa
 
 Looking for unread bytes in the kernel would excuse only a starved reader, and would keep the stream of a blocked handler open forever. So the product is unchanged, and the tests of shared links, which are about order, use a silence timeout of
 one minute. Under the same starvation they then passed 16 of 16 runs. `TestSilentPartitionEndsStreamsAndHeals` and `TestIdleDirectStreamStaysOpen` keep the default.
+
+`TestOneCallerCannotExhaustTheMemoryOfCalls` caps a running process, which notices that within a second. It failed once in its first 0.3 s, when the bystander found no room in a budget of 48 MiB. By inference the load had filled the
+budget before that shrank, so the test now waits until the node reports the cap. Its assertions are unchanged.

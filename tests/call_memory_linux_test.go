@@ -159,6 +159,11 @@ func TestOneCallerCannotExhaustTheMemoryOfCalls(t *testing.T) {
 	processID := c.getNode("a1").PID
 	if !hasRaceDetector() {
 		require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: gatewayMemoryCap, Max: gatewayMemoryCap}, nil))
+		// A budget that shrinks after the load has filled it would have no room for another caller.
+		c.waitUntil(func() error {
+			limitBytes := c.readMetric("a1", "go_gc_gomemlimit_bytes")
+			return expectTrue(limitBytes > 0 && limitBytes <= gatewayMemoryCap, "limit_bytes=%.0f, expected the node to know its cap", limitBytes)
+		})
 	}
 	random := make([]byte, 1<<20)
 	_, _ = rand.Read(random)

@@ -14,15 +14,14 @@ import (
 )
 
 const (
-	// diskSampleInterval is the period at which a store measures its disk while entries commit. diskSampleCount samples are kept.
+	// diskSampleInterval is the period at which a store measures its disk, also while idle, because its peers take its
+	// report to be no older. diskSampleCount samples are kept.
 	diskSampleInterval = 250 * time.Millisecond
 	diskSampleCount    = 32
 	// An entry takes minAmplification times its size, in the log and in the state. A store assumes up to maxAmplification if
 	// its disk has lost that much for each byte of at least minObservedBytes, as it does if it shares the disk.
 	minAmplification, maxAmplification = 2, 12
 	minObservedBytes                   = 32 << 20
-	// A store that has committed less than minActiveBytes in an interval measures only once per maintenanceInterval.
-	minActiveBytes = 64 << 10
 	// exhaustedLimit is the limit of a disk that was already at its floor when it was measured.
 	exhaustedLimit = math.MinInt64
 )
@@ -35,6 +34,8 @@ type diskCredit struct {
 	committedBytes atomic.Int64
 	// report is the result of ReportDisk.
 	report atomic.Pointer[nodepb.DiskReport]
+	// ownLimits are those of the store's own disk. They apply to a replica that is newer than the last sample.
+	ownLimits atomic.Pointer[creditLimits]
 	// samples is in time order. It belongs to runDiskSampling.
 	samples []diskSample
 }
@@ -63,9 +64,7 @@ func (s *Store) ReportDisk() *nodepb.DiskReport { return s.credit.report.Load() 
 func (s *Store) runDiskSampling() {
 	for interval := time.Duration(0); s.waitForInterval(interval); {
 		sample := diskSample{time: s.options.Clock.Monotonic(), committedBytes: s.credit.committedBytes.Load()}
-		if interval = maintenanceInterval; len(s.credit.samples) == 0 || sample.committedBytes-s.credit.samples[len(s.credit.samples)-1].committedBytes >= minActiveBytes {
-			interval = diskSampleInterval
-		}
+		interval = diskSampleInterval
 		_, _ = s.measureDisk() // Maintenance reports the error.
 		if s.GetFreeBytes() == math.MaxInt64 {
 			interval = maintenanceInterval
@@ -125,6 +124,11 @@ func (s *Store) updateCreditLimits(own diskSample) {
 			}
 		}
 	}
+	ownLimits := &creditLimits{leaderCount: max(storeCount, 1)}
+	for use := range floorDivisors {
+		ownLimits.committedBytes[use] = computeLimit(s.ReportDisk(), own.committedBytes, use)
+	}
+	s.credit.ownLimits.Store(ownLimits)
 	replicas, placements := s.listReplicas(), topology.GetShards()
 	for _, replica := range replicas {
 		if int(replica.shard) >= len(placements) {
@@ -132,14 +136,18 @@ func (s *Store) updateCreditLimits(own diskSample) {
 		}
 		limits := &creditLimits{leaderCount: min(storeCount, int64(len(replicas)))}
 		for use := range floorDivisors {
-			limits.committedBytes[use] = selectQuorumLimit(placements[replica.shard].GetStoreIds(), limitsByStore, use)
+			limit, hasMajority := selectQuorumLimit(placements[replica.shard].GetStoreIds(), limitsByStore, use)
+			if !hasMajority {
+				limit = ownLimits.committedBytes[use]
+			}
+			limits.committedBytes[use] = limit
 		}
 		replica.retention.creditLimits.Store(limits)
 	}
 }
 
-// selectQuorumLimit returns the highest limit that a majority of the voters has. It is unlimited unless a majority has answered.
-func selectQuorumLimit(voters []uint64, limitsByStore map[uint64]map[DiskUse]int64, use DiskUse) int64 {
+// selectQuorumLimit returns the highest limit that a majority of the voters has, if a majority has answered.
+func selectQuorumLimit(voters []uint64, limitsByStore map[uint64]map[DiskUse]int64, use DiskUse) (limit int64, hasMajority bool) {
 	var limits []int64
 	for _, storeID := range voters {
 		if limit, hasAnswered := limitsByStore[storeID][use]; hasAnswered {
@@ -148,9 +156,9 @@ func selectQuorumLimit(voters []uint64, limitsByStore map[uint64]map[DiskUse]int
 	}
 	slices.Sort(limits)
 	if index := len(limits) - (len(voters)/2 + 1); index >= 0 {
-		return limits[index]
+		return limits[index], true
 	}
-	return unlimitedBytes
+	return 0, false
 }
 
 // checkDiskCredit refuses a submission of ownBytes, which s.admittedBytes includes, if the earlier ones may take the remaining space.
@@ -159,7 +167,7 @@ func (s *Store) checkDiskCredit(shard uint32, use DiskUse, ownBytes int64) error
 	if found == nil {
 		return nil
 	}
-	limits := found.retention.creditLimits.Load()
+	limits := cmp.Or(found.retention.creditLimits.Load(), s.credit.ownLimits.Load())
 	if limits == nil || s.credit.committedBytes.Load()+limits.leaderCount*(s.admittedBytes.Load()-ownBytes) < limits.committedBytes[use] {
 		return nil
 	}

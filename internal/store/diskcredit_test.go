@@ -1,0 +1,32 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessaly/registry/internal/nodepb"
+)
+
+// A store that has just started knows no other voter's disk, and may not know the placement either.
+func TestFloodIsLimitedBeforeAMajorityHasReportedItsDisk(t *testing.T) {
+	t.Parallel()
+	const freeBytes = 1 << 30
+	node := startCluster(t, func(options *Options) {
+		options.FS = fixedDisk{FS: options.FS, totalBytes: freeBytes, freeBytes: freeBytes}
+	}).waitForLeader(0)
+	store := node.store
+	store.admittedBytes.Add(freeBytes)
+	defer store.admittedBytes.Add(-freeBytes)
+	waitUntil(t, "the disk is measured", func() bool { return store.ReportDisk() != nil })
+	isRefused := func() bool { return store.checkDiskCredit(0, DiskUseNoReserve, 0) != nil }
+	waitUntil(t, "a replica without a placement is limited", isRefused)
+
+	next := proto.CloneOf(store.options.Topology.Get())
+	next.Version, next.Shards = next.Version+1, []*nodepb.GroupPlacement{{StoreIds: []uint64{node.id, 1 << 40, 1 << 41}}}
+	require.NoError(t, store.options.Topology.Update(next))
+	waitUntil(t, "the replica has limits", func() bool { return store.getReplica(0).retention.creditLimits.Load() != nil })
+	require.True(t, isRefused(), "no majority has reported")
+	require.NoError(t, store.checkDiskCredit(0, DiskUseNoReserve, freeBytes))
+}
