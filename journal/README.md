@@ -137,6 +137,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An ignored range looked like corruption](bug-ignored-range-looked-like-corruption.md)
 - [The check of an image repeated for ever, or waited without an alarm](bug-image-check-repeated-or-waited-silently.md)
 - [An image delayed the backlog](bug-image-delayed-the-backlog.md)
+- [`token import` imported a secret whose revocation had just failed](bug-import-after-a-failed-revocation.md)
 - [An import stored U+FFFD for an unpaired surrogate](bug-import-alters-unpaired-surrogate.md)
 - [An import counted a valid secret as expired](bug-import-reports-a-valid-secret-as-expired.md)
 - [An imported token had every scope of its account, and no audience](bug-imported-token-gained-every-scope.md)
@@ -203,6 +204,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
 - [One oversized message failed the other calls of a write stream](bug-oversized-message-failed-its-stream.md)
+- [An overtaken batch doubled the target latency](bug-overtaken-batch-doubled-the-target.md)
 - [Later writes hid the rows that an image lacked](bug-overwritten-rows-hid-a-wrong-image.md)
 - [A leader matched its own proposal by length](bug-own-proposal-matched-by-length.md)
 - [A repeated revocation by secret was blocked by its own reservation](bug-own-reservation-blocks-repeated-revocation.md)
@@ -363,6 +365,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
+- [An undecoded batch took the wrong turn](bug-undecoded-batch-took-the-wrong-turn.md)
 - [Unicode letter case bypassed the admin scope](bug-unicode-case-bypassed-the-admin-scope.md)
 - [`tessaly verify` timed out on a correct history](bug-unknown-issues-exhausted-the-search.md)
 - [A rotation's unknown outcome had no request ID](bug-unknown-rotation-without-request-id.md)

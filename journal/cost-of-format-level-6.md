@@ -34,3 +34,21 @@ answer or failed request.
 | Revocation p99, ms | 98; 114; 91 | 198; 131; 126 |
 
 The durations overlap. The revocation p99 was higher in all three runs, and the cause was not looked for then. A [later trace](bulk-disk-bursts.md) points to the machine's disk.
+
+## After the fixes of overload and space
+
+Three alternating runs of 61c3ceb4 and 7f7f1672 on one machine of 32 cores, whose host withheld 120 to 210 s of CPU time in five of the six runs. No answer was wrong, and no record differed.
+
+```sh
+tessaly bench check --dataset varied --accounts 70000 --tokens 1000000 --duration 20s --restore-bytes 1GiB --json
+```
+
+| | 61c3ceb4 | 7f7f1672 |
+|---|---|---|
+| Check p99, ms | 51; 31; 33 | 25; 23; 10 |
+| Revocation p99, ms | 142; 424; 155 | 1,556; 91; 45 |
+| The vault's lag p99, s | 1.3; 1.4; 2.3 | 3.5; 1.1; 0.8 |
+| The restore, s | 10; 15; 11 | 18; 13; 16 |
+| Failed requests | 0; 0; 0 | 11,192; 0; 0 |
+
+The first run of 7f7f1672 had a write p99 of 2 s during the restore, and the most withheld time. Its failures are unexplained, because the reasons were not kept. Its last run was the only one on a quiet host.
