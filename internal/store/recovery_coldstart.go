@@ -35,13 +35,15 @@ const (
 	causeWithdrawal
 )
 
-// coldStartWait is one wait of one replica. Only the goroutine of runColdStartWait uses the fields that are not atomic.
+// coldStartWait is one wait of one replica. Only the goroutine of runColdStartWait uses the fields that change and are not atomic.
 type coldStartWait struct {
 	// startTime is on the monotonic clock. Earlier probes do not count.
 	startTime time.Duration
 	cause     waitCause
 	// awaitsVerification is set from the replica's start until the first evaluation after its verification.
 	awaitsVerification bool
+	// verifiedTime is the monotonic time of that evaluation, unless the replica has resumed. Earlier probes do not count either.
+	verifiedTime time.Duration
 	// voterPositions has the first committed position that each other voter has reported since its own wait ended. Later ones
 	// are ignored, because a follower of a busy shard may always lack the newest.
 	voterPositions map[uint64]*logentry.Position
@@ -181,7 +183,7 @@ func (r *replica) findWaitReason(wait *coldStartWait) WaitReason {
 	}
 	// The other voters may have withdrawn their comparisons for a verification that did not resume, which voids their earlier reports.
 	if wait.awaitsVerification && !r.raft.IsCompared() {
-		wait.startTime = r.store.options.Clock.Monotonic()
+		wait.verifiedTime = r.store.options.Clock.Monotonic()
 	}
 	wait.awaitsVerification = false
 	reason := waitEnded
@@ -272,7 +274,7 @@ func (r *replica) recordVoterPosition(wait *coldStartWait, storeID uint64) {
 	if hasEnded := r.isEndedBy(compared, storeID); !hasEnded {
 		// The voter may have lost writes that it acknowledged after its report.
 		delete(wait.voterPositions, storeID)
-	} else if _, isRecorded := wait.voterPositions[storeID]; !isRecorded && probeTime > wait.startTime {
+	} else if _, isRecorded := wait.voterPositions[storeID]; !isRecorded && probeTime > wait.startTime && probeTime > wait.verifiedTime {
 		wait.voterPositions[storeID] = compared.GetPositions()[r.shard]
 	}
 }
