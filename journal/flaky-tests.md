@@ -117,3 +117,6 @@ one minute. Under the same starvation they then passed 16 of 16 runs. `TestSilen
 
 `TestOneCallerCannotExhaustTheMemoryOfCalls` caps a running process, which notices that within a second. It failed once in its first 0.3 s, when the bystander found no room in a budget of 48 MiB. By inference the load had filled the
 budget before that shrank, so the test now waits until the node reports the cap. Its assertions are unchanged.
+
+`TestLateVoterDoesNotEndTheWaitOfBackups` once timed out in its set-up. The voter that it kills had become the leader, so the three that were left had no quorum, did not know of the commit, and could not feed the vault.
+The test stops the vault for good in its next step, so it no longer waits for the archive. Its assertions are unchanged.

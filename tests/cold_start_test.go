@@ -245,9 +245,10 @@ func TestLateVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 	}
 	c.waitForArchive(c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime)
 	require.NoError(t, errors.Join(c.Isolate("c1"), c.Isolate("c2")))
-	revocation := c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
+	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
 	require.NoError(t, c.KillNodes("b2"))
-	c.waitForArchive(revocation.CommitTime)
+	// The vault cannot be awaited: if b2 was the leader, no running voter knows of the commit. It stays down from here on.
+	time.Sleep(time.Second)
 	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
 	for _, name := range restored {
 		require.NoError(t, c.RestoreData(name))
