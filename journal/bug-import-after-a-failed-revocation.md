@@ -14,6 +14,4 @@ encodings may differ. No other fix was tried.
 
 **Cost.** One map lookup for each record of a batch with a failed revocation. It was not measured.
 
-**Still open.** The revocations failed on healthy shards too, because the gateway fails a whole batch if it cannot resolve one digest. The request's fingerprint covers
-the resolved token IDs, so sending only the resolved operations would make a repeat with the same request ID look like another request.
-`TestBatchRevokesByDigestOnHealthyShardsWhileAShardIsUnreachable` is expected to fail.
+The revocations had failed on healthy shards too, which is [another bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).

@@ -48,8 +48,13 @@ func (g *Gateway) queueDigestSearch(target *shard, digests []token.Digest) *dige
 func (p *digestPass) waitForMatches(ctx context.Context) ([]token.ID, error) {
 	select {
 	case <-p.finished:
-		return p.matches, p.err
 	case <-ctx.Done():
+	}
+	// The caller may have spent its time on the pass of an unavailable shard.
+	select {
+	case <-p.finished:
+		return p.matches, p.err
+	default:
 		return nil, errNotFresh
 	}
 }

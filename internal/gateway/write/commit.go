@@ -29,7 +29,6 @@ func (c *writeCall) chargeRevocations() error {
 	} else if !c.mayWait {
 		return admit.ErrMustWait
 	}
-	c.unpaid = revocationCharge{}
 	err := c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 	// The limit may just have been raised.
 	if c.isProvisional && apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
@@ -37,7 +36,9 @@ func (c *writeCall) chargeRevocations() error {
 			err = c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 		}
 	}
-	if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+	if err == nil {
+		c.unpaid = revocationCharge{}
+	} else if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
 		c.writer.metrics.limitedRevocations.Inc()
 	}
 	return err
