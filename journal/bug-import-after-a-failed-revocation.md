@@ -14,4 +14,28 @@ encodings may differ. No other fix was tried.
 
 **Cost.** One map lookup for each record of a batch with a failed revocation. It was not measured.
 
+## In another batch
+
+**Found by** a model's review, and then reproduced against a mock. The fix above covered one batch. But eight are in flight, so a later one imported the secret while its revocation failed, and an earlier one did so before that was read.
+
+| Option | Verdict |
+|---|---|
+| A batch waits for the revocations of the earlier ones | Not built. It serializes the batches, and misses a revoked record further down. |
+| Send all revocations in a first pass | Not built. `--start-line` would no longer describe what is done. |
+| Copy a pipe to a temporary file | Not built. An export with documents can have hundreds of gigabytes, and the import would wait for its end. |
+| **Remember the revoked digests, and send their other records as revocations** | Chosen. No batch depends on another's result, so it replaces the first fix. |
+
+A regular file is first read for its revoked records. `TestImportOmitsASecretThatAnotherBatchRevokes` fails without the fix.
+
+**Cost.** One map entry of 20 bytes for each revoked record. The first pass took 0.07 s for 100,000 records. Whole imports, in ms, in three alternating runs on three cores at a load average of 130:
+
+| Records | Before | After |
+|---|---|---|
+| 10,000 | 855; 875; 783 | 795; 785; 806 |
+| 100,000 | 3,117; 3,232; 3,649 | 3,114; 3,393; 3,608 |
+| 1,000 revoked | 243; 268; 318 | 276; 199; 247 |
+| 10,000 revoked | 1,103; 1,155; 1,408 | 1,309; 1,167; 1,103 |
+
+**Still open.** From a pipe, a secret is imported if its revoked record comes in a later batch. That is the expected failure in the same test.
+
 The revocations had failed on healthy shards too, which is [another bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).

@@ -81,7 +81,7 @@ type tokenImportOutput struct {
 }
 
 func newTokenImportCommand(app *application) *cobra.Command {
-	importer := &tokenImporter{app: app, batchCount: minTokenBatchCount}
+	importer := &tokenImporter{app: app, batchCount: minTokenBatchCount, revocations: make(revocationLines)}
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Import the tokens of another system by their SHA-256",
@@ -115,6 +115,13 @@ The default timeout is 2m for each batch.`,
 			}
 			defer func() { _ = input.Close() }()
 			return app.runWithClient(func(registryClient *client.Client) error {
+				source := io.Reader(input)
+				if args[0] == "-" {
+					source = app.stdin
+				}
+				if err := importer.revocations.scanFile(command.Context(), source); err != nil {
+					return fmt.Errorf("read the revoked records: %w", err)
+				}
 				importer.client = registryClient
 				importer.importLines(command.Context(), importfile.ReadTokenLines(input))
 				return importer.printOutput()
@@ -144,7 +151,8 @@ type tokenImporter struct {
 	// inFlight is in the file's order.
 	inFlight []*tokenBatch
 	// firstLines lets a dry run find a secret that the file gives two meanings. The cluster judges each record alone.
-	firstLines map[[12]byte]firstLine
+	firstLines  map[[12]byte]firstLine
+	revocations revocationLines
 }
 
 type firstLine struct{ number, contentHash uint32 }
@@ -152,6 +160,8 @@ type firstLine struct{ number, contentHash uint32 }
 type tokenBatch struct {
 	lines []importfile.TokenLine
 	size  int
+	// revokingLines has the result of revocationLines.findLine for each line.
+	revokingLines []uint32
 	// results has one element for each line, and duration is set, once finished is closed.
 	results  []client.ImportResult
 	duration time.Duration
@@ -161,7 +171,7 @@ type tokenBatch struct {
 func (i *tokenImporter) importLines(ctx context.Context, lines iter.Seq[importfile.TokenLine]) {
 	progress, batch, seed := newCountProgress(i.app, "processed", "tokens"), new(tokenBatch), maphash.MakeSeed()
 	for line := range lines {
-		if line.Number < i.startLine && line.IsRecord {
+		if i.revocations.addLine(&line); line.Number < i.startLine && line.IsRecord {
 			continue
 		}
 		if i.output.DryRun && line.Err == nil && !line.IsRevoked {
@@ -214,6 +224,9 @@ func (i *tokenImporter) checkRepeatedSecret(seed maphash.Seed, line *importfile.
 
 func (i *tokenImporter) startBatch(ctx context.Context, batch *tokenBatch) {
 	batch.finished, i.inFlight = make(chan struct{}), append(i.inFlight, batch)
+	for index := range batch.lines {
+		batch.revokingLines = append(batch.revokingLines, i.revocations.findLine(&batch.lines[index]))
+	}
 	options := client.ImportOptions{DryRun: i.output.DryRun}
 	go func() {
 		defer close(batch.finished)
@@ -228,18 +241,17 @@ func (i *tokenImporter) startBatch(ctx context.Context, batch *tokenBatch) {
 	}()
 }
 
-// send revokes first, so that a secret which the batch both imports and revokes is never valid. If that revocation
-// fails, the secret is not imported, and its record gets the same error.
 func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, options client.ImportOptions) {
 	b.results = make([]client.ImportResult, len(b.lines))
 	var revocations []client.Operation
-	var unrevokedIndexes, revocationIndexes []int
+	var tokens []client.ImportedToken
+	var tokenIndexes, revocationIndexes []int
 	for index, line := range b.lines {
 		switch {
 		case line.Err != nil:
 			b.results[index].Err = &client.Error{Reason: client.ReasonInvalidArgument, Message: line.Err.Error()}
-		case !line.IsRevoked:
-			unrevokedIndexes = append(unrevokedIndexes, index)
+		case !line.IsRevoked && b.revokingLines[index] == 0:
+			tokens, tokenIndexes = append(tokens, line.Token), append(tokenIndexes, index)
 		case options.DryRun:
 			b.results[index].Outcome = client.ImportRevoked
 		default:
@@ -248,23 +260,12 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 	}
 	// Each result has its own error.
 	revoked, _ := registryClient.WriteBatch(ctx, revocations)
-	revocationErrs := make(map[token.Digest]error)
 	for position, result := range revoked {
 		index := revocationIndexes[position]
+		if lineNumber := b.revokingLines[index]; result.Err != nil && lineNumber != 0 {
+			result.Err = fmt.Errorf("not imported, because the revocation on line %d failed: %w", lineNumber, result.Err)
+		}
 		b.results[index] = client.ImportResult{WriteResult: result.WriteResult, Outcome: client.ImportRevoked, Err: result.Err}
-		if result.Err != nil {
-			revocationErrs[parseLineDigest(&b.lines[index])] = fmt.Errorf("not imported, because the revocation on line %d failed: %w", b.lines[index].Number, result.Err)
-		}
-	}
-	var tokens []client.ImportedToken
-	var tokenIndexes []int
-	for _, index := range unrevokedIndexes {
-		if len(revocationErrs) > 0 {
-			b.results[index].Err = revocationErrs[parseLineDigest(&b.lines[index])]
-		}
-		if b.results[index].Err == nil {
-			tokens, tokenIndexes = append(tokens, b.lines[index].Token), append(tokenIndexes, index)
-		}
 	}
 	imported, _ := registryClient.ImportTokens(ctx, tokens, options)
 	for position, result := range imported {

@@ -2,13 +2,19 @@ package cli
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/client"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 func TestImportProgressNamesTheLineAfterTheFinishedRecords(t *testing.T) {
@@ -31,4 +37,31 @@ func TestImportOmitsASecretWhoseRevocationFailed(t *testing.T) {
 	mock.runLocked(func() { require.Equal(t, []string{unrelated}, mock.importedDigests) })
 	require.Contains(t, stdout, "line 2: not imported, because the revocation on line 3 failed")
 	require.Contains(t, stdout, "Imported 1 tokens")
+}
+
+func TestImportOmitsASecretThatAnotherBatchRevokes(t *testing.T) {
+	revoked := client.ComputeSHA256("revoked")
+	var otherRecords strings.Builder
+	for index := range minTokenBatchCount {
+		fmt.Fprintf(&otherRecords, "app,%s,f\n", client.ComputeSHA256(fmt.Sprint(index)))
+	}
+	buildRecords := func(isFirstRevoked bool) string {
+		return fmt.Sprintf("account,sha256,revoked\napp,%s,%t\n%sapp,%s,%t\n", revoked, isFirstRevoked, &otherRecords, revoked, !isFirstRevoked)
+	}
+	path := filepath.Join(t.TempDir(), "tokens.csv")
+	require.NoError(t, os.WriteFile(path, []byte(buildRecords(false)), 0o600))
+	for _, arguments := range []string{"-", "- --start-line 3", path} {
+		mock := startMockRegistry(t)
+		stdout, _ := mock.runCommand(t, getExitCode(&client.Error{Reason: client.ReasonPermissionDenied}), buildRecords(true), "token import "+arguments)
+		mock.runLocked(func() { require.NotContains(t, mock.importedDigests, revoked, "arguments=%s", arguments) })
+		require.Contains(t, stdout, fmt.Sprintf("Imported %d tokens", minTokenBatchCount))
+	}
+
+	mock := startMockRegistry(t)
+	mock.runCommand(t, getExitCode(&client.Error{Reason: client.ReasonPermissionDenied}), buildRecords(false), "token import -")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		mock.runLocked(func() {
+			assert.False(t, slices.Contains(mock.importedDigests, revoked), "a pipe has its revoked record after the other one")
+		})
+	})
 }
