@@ -28,7 +28,7 @@ const (
 
 // SignatureAlgorithms lists the accepted algorithms of a JWT, all of which are asymmetric.
 var SignatureAlgorithms = []jose.SignatureAlgorithm{
-	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA, algorithmEd25519,
 }
 
 var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")

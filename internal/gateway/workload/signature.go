@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"time"
@@ -91,10 +92,35 @@ func (q *verificationQueue) verifyWithKeys(ctx context.Context, parsed *assertio
 	defer q.slots.Release(1)
 	header := parsed.signed.Signatures[0].Header
 	return slices.ContainsFunc(keys, func(key jose.JSONWebKey) bool {
-		if header.KeyID != "" && key.KeyID != "" && header.KeyID != key.KeyID || key.Algorithm != "" && key.Algorithm != header.Algorithm {
+		if header.KeyID != "" && key.KeyID != "" && header.KeyID != key.KeyID || key.Algorithm != "" && normalizeAlgorithm(key.Algorithm) != normalizeAlgorithm(header.Algorithm) {
 			return false
 		}
-		_, err := parsed.signed.Verify(key.Key)
+		verifier := key.Key
+		if public, isEd25519 := key.Key.(ed25519.PublicKey); isEd25519 && header.Algorithm == string(algorithmEd25519) {
+			verifier = ed25519Verifier(public)
+		}
+		_, err := parsed.signed.Verify(verifier)
 		return err == nil
 	})
+}
+
+// algorithmEd25519 is the name that RFC 9864 gives to EdDSA with the only curve that is accepted here. Package jose lacks it.
+const algorithmEd25519 jose.SignatureAlgorithm = "Ed25519"
+
+func normalizeAlgorithm(name string) string {
+	if name == string(algorithmEd25519) {
+		return string(jose.EdDSA)
+	}
+	return name
+}
+
+// ed25519Verifier implements jose.OpaqueVerifier.
+type ed25519Verifier ed25519.PublicKey
+
+// VerifyPayload accepts only algorithmEd25519.
+func (v ed25519Verifier) VerifyPayload(payload, signature []byte, algorithm jose.SignatureAlgorithm) error {
+	if algorithm != algorithmEd25519 || len(v) != ed25519.PublicKeySize || !ed25519.Verify(ed25519.PublicKey(v), payload, signature) {
+		return jose.ErrCryptoFailure
+	}
+	return nil
 }
