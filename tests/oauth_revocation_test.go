@@ -42,4 +42,17 @@ func TestOAuthRevokesAnImportedSecretWithTextAroundIt(t *testing.T) {
 		c.requireInvalid(secret, client.InvalidRevoked)
 	}
 	assert.Equal(t, http.StatusBadRequest, revokeToken(issued.TokenID))
+
+	for secret, texts := range map[string][]string{
+		"c2l4dGg=":  {"Authorization: Bearer c2l4dGg=", "token=c2l4dGg=", `{"token": "c2l4dGg="}`, "c2l4dGg=,", "tsr_key=c2l4dGg=", strings.Repeat("a ", 50) + "c2l4dGg="},
+		`"seventh"`: {`Bearer "seventh"`},
+		"\teighth":  {"\"\teighth\""},
+	} {
+		c.requireImport(client.ImportImported, describeImport(ledgerAccount, secret))
+		for index, text := range texts {
+			assert.Equal(t, http.StatusBadRequest, revokeToken(text), "index=%d", index)
+		}
+		c.requireValid(secret)
+	}
+	assert.Equal(t, http.StatusOK, revokeToken("Authorization: Bearer unknown="))
 }

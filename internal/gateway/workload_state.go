@@ -59,12 +59,15 @@ func (s workloadState) ListRules() (rules []index.Rule) {
 	return rules
 }
 
-func (s workloadState) IsImported(ctx context.Context, digest token.Digest) (bool, error) {
-	aliases, err := s.gateway.proveAliases(ctx, []token.Digest{digest})
-	if err != nil || !aliases[0].Exists && aliases[0].IsQuarantined {
+func (s workloadState) IsImported(ctx context.Context, digests []token.Digest) (bool, error) {
+	aliases, err := s.gateway.proveAliases(ctx, digests)
+	if slices.ContainsFunc(aliases, func(alias index.Alias) bool { return alias.Exists }) {
+		return true, nil
+	}
+	if err != nil || slices.ContainsFunc(aliases, func(alias index.Alias) bool { return alias.IsQuarantined }) {
 		return false, errNotFresh
 	}
-	return aliases[0].Exists, nil
+	return false, nil
 }
 
 func (s workloadState) Synchronize(ctx context.Context, shardNumber int) workload.Proof {

@@ -129,16 +129,38 @@ func (s *Services) revokeToken(ctx context.Context, tokenForms []string) error {
 		// An imported secret may itself have quotes or spaces. A caller with a prefix is denied the text that no token has.
 		isUnmatched := err == nil && result.GetAccountUid() == 0 || apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
 		if id, isPossible := token.IdentifySecret(unwrapped); isUnmatched && isPossible && unwrapped != tokenString {
-			_, err = s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
+			result, err = s.Registry.RevokeToken(ctx, &tessalyv1.RevokeTokenRequest{TokenId: id.String()})
 		}
-		return err
+		if err != nil || result.GetAccountUid() != 0 {
+			return err
+		}
+		return s.rejectEmbeddedSecret(ctx, tokenForms)
 	}
 	principal, err := s.Authenticate(ctx)
 	if err != nil {
 		return err
 	}
 	access := registry.NewAccess(principal)
-	return access.RequireAny(registry.PermissionRevoke)
+	if err := access.RequireAny(registry.PermissionRevoke); err != nil {
+		return err
+	}
+	return s.rejectEmbeddedSecret(ctx, tokenForms)
+}
+
+// rejectEmbeddedSecret keeps text that no token has from getting 200 if it contains an imported secret, which would stay valid.
+func (s *Services) rejectEmbeddedSecret(ctx context.Context, tokenForms []string) error {
+	parts, isComplete := token.ListEmbeddedSecrets(tokenForms[0])
+	if !isComplete {
+		return newArgumentError("the token parameter matches no token, and has too many separators to search it for one, expected only the token")
+	}
+	if parts = slices.DeleteFunc(parts, func(part string) bool { return part == tokenForms[1] }); len(parts) == 0 || s.Workloads == nil {
+		return nil
+	}
+	isImported, err := s.Workloads.HasImportedSecret(ctx, parts)
+	if isImported {
+		return newArgumentError("the token parameter has other text around an imported secret, expected only the token")
+	}
+	return err
 }
 
 // findNativeToken returns the first well-formed token in text.

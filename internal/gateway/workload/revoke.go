@@ -45,14 +45,21 @@ func (s *Service) RevokeOwnToken(ctx context.Context, tokenForms []string, calle
 
 // requireNotImported succeeds for text that is no token, as RFC 7009 section 2.2 requires.
 func (s *Service) requireNotImported(ctx context.Context, tokenForms []string) error {
-	for _, text := range tokenForms {
-		if id, isPossible := token.IdentifySecret(text); isPossible {
-			if isImported, err := s.state.IsImported(ctx, id.Digest()); err != nil || isImported {
-				return cmp.Or(err, errForeignToken)
-			}
-		}
+	if isImported, err := s.HasImportedSecret(ctx, tokenForms); err != nil || isImported {
+		return cmp.Or(err, errForeignToken)
 	}
 	return nil
+}
+
+// HasImportedSecret reports whether one of texts is an imported secret. The caller must have been authorized to learn that.
+func (s *Service) HasImportedSecret(ctx context.Context, texts []string) (bool, error) {
+	var digests []token.Digest
+	for _, text := range texts {
+		if id, isPossible := token.IdentifySecret(text); isPossible {
+			digests = append(digests, id.Digest())
+		}
+	}
+	return s.state.IsImported(ctx, digests)
 }
 
 // revokeUnexpiredToken takes an empty callerAccount unless the caller is a client secret.

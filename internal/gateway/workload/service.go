@@ -42,8 +42,8 @@ type State interface {
 	// FindRules returns the federation rules of one identity, and ListRules those of all.
 	FindRules(identity index.Identity) []index.Rule
 	ListRules() []index.Rule
-	// IsImported reports whether a token has been imported with the digest, with a proof of freshness.
-	IsImported(ctx context.Context, digest token.Digest) (bool, error)
+	// IsImported reports whether a token has been imported with one of the digests, with a proof of freshness.
+	IsImported(ctx context.Context, digests []token.Digest) (bool, error)
 	// Synchronize waits until the shard's index has every write that was acknowledged before the call.
 	Synchronize(ctx context.Context, shard int) Proof
 	// Write fails once the principal's credential may have expired.
