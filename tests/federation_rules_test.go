@@ -9,13 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
-	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // unusedIssuer is never contacted, because its rules have fixed keys.
@@ -162,5 +160,5 @@ func TestRepeatOfAnInterruptedRuleRevocationSparesTheSuccessor(t *testing.T) {
 	require.Equal(t, client.ReasonUnavailable, client.ReasonOf(revokeRule("unread", refusalTimeout*2)))
 	successor, err := caller.GetToken(c.ctx, successorID)
 	require.NoError(t, err)
-	knownbug.AllowFailure(t, func(t assert.TestingT) { assert.Equal(t, client.StateActive, successor.State) })
+	require.Equal(t, client.StateActive, successor.State)
 }

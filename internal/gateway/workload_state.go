@@ -59,6 +59,14 @@ func (s workloadState) ListRules() (rules []index.Rule) {
 	return rules
 }
 
+func (s workloadState) GetIndexTime(shardNumber int) (commitTime time.Time) {
+	if shards := s.gateway.getShards(); shardNumber < len(shards) {
+		target := shards[shardNumber]
+		target.visitLoadedIndex(func(*index.Index) { commitTime = time.Unix(0, target.observed.latestCommitTime) })
+	}
+	return commitTime
+}
+
 func (s workloadState) IsImported(ctx context.Context, digests []token.Digest) (bool, error) {
 	aliases, err := s.gateway.proveAliases(ctx, digests)
 	if slices.ContainsFunc(aliases, func(alias index.Alias) bool { return alias.Exists }) {

@@ -109,6 +109,10 @@ func (s *Service) RevokeRule(ctx context.Context, begun *write.Request, request 
 	}
 	var named write.NamedRules
 	proof, now := s.state.Synchronize(ctx, AllShards), s.state.ReadTime()
+	shardCount := int(s.topology.Get().GetShardCount())
+	for shard := range shardCount {
+		named.IndexTimes = append(named.IndexTimes, s.state.GetIndexTime(shard))
+	}
 	for _, rule := range s.state.ListRules() {
 		switch record := decodeRule(&rule, now); {
 		case record.GetRule().GetName() != request.GetName():
@@ -119,7 +123,7 @@ func (s *Service) RevokeRule(ctx context.Context, begun *write.Request, request 
 			named.CreateTimes = append(named.CreateTimes, record.GetCreateTime().AsTime())
 		}
 	}
-	for shard := range int(s.topology.Get().GetShardCount()) {
+	for shard := range shardCount {
 		named.ShardErrors = append(named.ShardErrors, proof(shard))
 	}
 	return begun.RevokeRule(ctx, request, named)

@@ -42,6 +42,8 @@ type State interface {
 	// FindRules returns the federation rules of one identity, and ListRules those of all.
 	FindRules(identity index.Identity) []index.Rule
 	ListRules() []index.Rule
+	// GetIndexTime returns the last commit time that the shard's index has received, or zero while it is not loaded.
+	GetIndexTime(shard int) time.Time
 	// IsImported reports whether a token has been imported with one of the digests, with a proof of freshness.
 	IsImported(ctx context.Context, digests []token.Digest) (bool, error)
 	// Synchronize waits until the shard's index has every write that was acknowledged before the call.

@@ -14,6 +14,9 @@ import (
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
+// maxRuleCreationDuration is how far a rule's commit time may follow the claims of its name on the other shards.
+const maxRuleCreationDuration = routing.LeaderTimeout
+
 // NamedRules is what a gateway's index has under one name.
 type NamedRules struct {
 	// UnrevokedIDs has at most one rule, apart from those that an earlier release has created.
@@ -22,6 +25,8 @@ type NamedRules struct {
 	CreateTimes []time.Time
 	// ShardErrors has, by shard number, nil if the lists have every write that was acknowledged before the request.
 	ShardErrors []error
+	// IndexTimes has, by shard number, the last commit time that the lists cover. It is zero for an index that is not loaded.
+	IndexTimes []time.Time
 }
 
 // RevokeRule revokes the rules with a name, also the removed ones. Every shard records the request, because a delayed attempt may find
@@ -73,12 +78,36 @@ func (c *writeCall) hasSuccessorRule(shards []*shard, rules NamedRules) (bool, e
 		return false, registry.NewRequestIDReusedError(c.requestID)
 	case err != nil && c.hasChosenID:
 		return false, err
-	case !found.isRepeat || len(rules.UnrevokedIDs) == 0:
+	case len(rules.UnrevokedIDs) == 0:
 		return false, nil
+	case !found.isRepeat:
+		return false, c.checkNoHiddenAttempt(rules, err)
 	}
 	// The shard answers with its stored result. The times only tell a successor from a duplicate that an earlier release has created.
 	first, err := selectOnlyResult(c.sendParts(c.requestID, nil, map[*shard]*tessalyv1.Operation{found.repeatShard: buildEmptyRevocation()}))
 	return err == nil && slices.MinFunc(rules.CreateTimes, time.Time.Compare).After(first.GetCommitTime().AsTime()), err
+}
+
+// checkNoHiddenAttempt fails if an earlier attempt may have revoked a predecessor of the newest rule. Only the predecessor's shard is
+// sure to have its record. lookupErr is set if some available shard has not said whether it has one.
+func (c *writeCall) checkNoHiddenAttempt(rules NamedRules, lookupErr error) error {
+	createTime := slices.MaxFunc(rules.CreateTimes, time.Time.Compare)
+	// Such an attempt has preceded the rule, and can no longer be repeated.
+	if c.writer.readWriteTime().Sub(createTime) > registry.RequestRetention {
+		return nil
+	}
+	newestID := rules.UnrevokedIDs[slices.IndexFunc(rules.CreateTimes, createTime.Equal)]
+	otherIDs := slices.DeleteFunc(slices.Concat(rules.UnrevokedIDs, rules.RevokedIDs), func(id token.ID) bool { return id == newestID })
+	for number, shardErr := range rules.ShardErrors {
+		hasOtherRule := slices.ContainsFunc(otherIDs, func(id token.ID) bool { return id.Slot().Shard(uint32(len(rules.ShardErrors))) == uint32(number) })
+		mayLackRule := shardErr != nil && rules.IndexTimes[number].Before(createTime.Add(-maxRuleCreationDuration))
+		if mayLackRule || hasOtherRule && cmp.Or(shardErr, lookupErr) != nil {
+			return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+				"shard %d does not answer, and may have applied this request to an earlier rule with the name; repeat it, or revoke the newest rule with 'tessaly token revoke %s'",
+				number, newestID)
+		}
+	}
+	return nil
 }
 
 // buildEmptyRevocation changes nothing, because the zero ID has expired.
