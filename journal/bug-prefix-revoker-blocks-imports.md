@@ -23,6 +23,18 @@ Tombstones and revocations from before the fix stay.
 
 **Cost.** `/oauth2/revoke` answers a restricted principal with `unauthorized_client` for text that is neither a native token nor imported.
 
+## The acknowledgement stays misleading
+
+A model's review of the manual noted that such a revocation is acknowledged, and its token later valid. No fix was built, because the shard cannot know the account when it answers: an ID has only a slot, which accounts of every prefix share.
+
+| Option | Why not |
+|---|---|
+| Apply it to the import | That is this bug. A principal would revoke a token that it may not revoke a second later. |
+| Refuse it | A service with a prefix could not revoke the token of an issuance with an unknown outcome, which could then become valid. |
+| Reject the import until an operator overrides it | The revoker would again stop a migration, and the override gives today's result. |
+
+The result has `matched_nothing`, and covers every token that its principal may revoke. `TestAcknowledgedRevocationCoversAnImportOutsideItsRevokersPrefixes` is expected to fail.
+
 ## After a recovery
 
 That row could hide an authorized revocation of the same ID which a recovery had lost, since a copy sent only the IDs that the shard lacked. So the import kept it. A copy now compares the prefixes too, over all archived versions, and the shard merges them.

@@ -34,6 +34,18 @@ The earlier objection to a file, that a restarted gateway would accept a key of 
 of a new rule, or after a restart, can wait for a fetch: up to 1 s plus the fetch, which times out after 5 s. A leader of 61c3ceb4 ignores the expiry,
 so during an upgrade only the gateway's second authentication enforces it.
 
+## The hour that remains
+
+A key that the issuer withdraws just before or during its outage obtains tokens for the rest of that hour. A gateway sees the same failed fetches with and without a withdrawal, so no rule can refuse the key in one case and accept it in the other.
+
+| Option | Why it was not built |
+|---|---|
+| Refuse every JWT after 80 s | Each outage of an issuer would stop its workloads, which the earlier releases promised to keep serving. |
+| Accept only JWTs with an `iat` before the outage | The holder of the key chooses `iat`. |
+| Ask the other gateways for newer keys | It helps only if one of them reaches the issuer, and lets one gateway plant keys on all. |
+
+An operator who knows of the withdrawal can end it at once: revoking the rule revokes its tokens, and its successor accepts no earlier fetch. `TestWithdrawnKeyIsRefusedWhileItsIssuerDoesNotAnswer` is expected to fail.
+
 ## Two smaller faults in the same code
 
 **A silent issuer blocked a rule with fixed keys**, because a request waited for the fetch of every matching rule. Now all rules are tried with the

@@ -11,6 +11,7 @@ import (
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 )
 
@@ -39,6 +40,14 @@ func TestImportDeletesAnUnauthorizedRevocationBeforeItPutsTheToken(t *testing.T)
 		require.False(t, f.Rows.Count(logentry.KindToken) > 0 && f.Rows.Count(logentry.KindTokenRevocation) > 0, "the token is revoked after mutations[%d]", index)
 	}
 	require.Equal(t, 1, f.Rows.Count(logentry.KindToken))
+}
+
+// Applying the revocation, or refusing it, would each break another promise. See journal/bug-prefix-revoker-blocks-imports.md.
+func TestAcknowledgedRevocationCoversAnImportOutsideItsRevokersPrefixes(t *testing.T) {
+	f := newFixture(t)
+	id, _ := f.importAfterUnauthorizedRevocation()
+	actual := f.getToken(id.String()).GetState()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateRevoked.String(), actual.String()) })
 }
 
 func TestRecoveryReappliesNoRevocationThatAnImportHasRemoved(t *testing.T) {

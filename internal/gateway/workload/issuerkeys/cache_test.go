@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessaly/registry/internal/core/token"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 var firstRule, secondRule = token.ID{1}, token.ID{2}
@@ -98,6 +100,16 @@ func TestOldKeysAreUsedOnlyAfterAFailedFetchAndUpToTheirMaximumAge(t *testing.T)
 	require.Equal(t, f.options.ReadTime().Add(time.Second), f.GetKeys(f.source, firstRule).ExpireTime)
 	f.elapsed.Store(int64(maxKeyAge))
 	require.Empty(t, f.getKeyID(firstRule))
+}
+
+// The issuer has withdrawn the key just before its outage, which no gateway can tell from one without a withdrawal.
+func TestWithdrawnKeyIsRefusedWhileItsIssuerDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	f := newCacheFixture(t)
+	f.fetchKey("withdrawn", firstRule)
+	f.elapsed.Store(int64(2 * maxCheckAge))
+	f.fetchKey("", firstRule)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, f.getKeyID(firstRule)) })
 }
 
 func TestUnusableFilesAreDeleted(t *testing.T) {
