@@ -62,3 +62,7 @@ The cluster then had 33 million tokens. By the records' number and mean size tha
 **The restore's time is a long tail.** Two thirds of the vault nodes had finished 45 to 65 s after the approval, and the others after 138 to 151 s. Their logs show the slow shards on one set of six stores. One of those, a
 follower, had lost about a quarter of its CPU time to its host, and its name made it the first source of its zone's vault copy. The steps were refused while a copy was over 5 s behind. That a copy
 [kept a slow source](bug-vault-kept-a-slow-source.md) was then reproduced on one machine and fixed. It is the inferred cause here, and this run was not repeated with the fix.
+
+## 400 GB again
+
+**Question.** Was the slow source the cause of the restore's long tail and of the vault's lag? Only the same machines can show that.
