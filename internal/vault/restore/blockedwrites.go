@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -53,8 +54,8 @@ func (r *regainedAccess) addStep(s step) {
 	}
 }
 
-// maxRemovers is one more than the principals that hasOtherThan takes.
-const maxRemovers = 3
+// maxRemovers exceeds the principals that hasOtherThan takes, so a full set always has another one.
+const maxRemovers = 16
 
 // removerSet has up to maxRemovers of the principals that have removed some access. It omits the sweep, which has no principal.
 type removerSet []string
@@ -268,10 +269,32 @@ func (p *planner) addBlockedWrite(ctx context.Context, version *history.Version,
 	if removers.hasOtherThanAny(p.listPossibleOrigins(version, found)) {
 		p.plan.RequiresAcceptance = true
 	} else if found.principal != "" && removers.hasOtherThan(version.Principal, found.principal) {
-		p.addReinstatedWrite(version)
-		p.plan.RequiresAcceptance = true
+		var isSelfRemoved bool
+		if isSelfRemoved, err = p.haveOrigin(ctx, removers, version.Principal, found.principal); !isSelfRemoved {
+			p.addReinstatedWrite(version)
+			p.plan.RequiresAcceptance = true
+		}
 	}
 	return err
+}
+
+func (m *Manager) newSeparateLineages(specification *tessalyv1.RestoreSpecification) map[string]*lineage {
+	lineages := map[string]*lineage{}
+	for _, principal := range specification.GetBlockedPrincipals() {
+		lineages[principal] = m.newLineage(specification, []string{principal})
+	}
+	return lineages
+}
+
+// haveOrigin reports whether each remover is writer, principal, or a token that principal has issued since the target time. An
+// earlier token may be the one with which a legitimate administrator has removed a thief's grant. A full set may lack removers.
+func (p *planner) haveOrigin(ctx context.Context, removers removerSet, writer, principal string) (bool, error) {
+	for _, remover := range removers {
+		if found, err := p.laterTokens[principal].findOrigin(ctx, remover); err != nil || remover != writer && found.principal != principal {
+			return false, err
+		}
+	}
+	return len(removers) < maxRemovers, nil
 }
 
 // listPossibleOrigins returns the blocked principals that the history cannot rule out for a write with an unknown origin.

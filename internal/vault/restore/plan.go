@@ -86,9 +86,10 @@ func (m *Manager) planShard(ctx context.Context, shard *history.Shard, job *loge
 	specification := request.GetSpecification()
 	c.selection, c.skipsUnknownOrigins = m.newLineage(specification, c.principals), true
 	p := &planner{
-		suspects:   m.newLineage(specification, listNamedPrincipals(specification)),
-		blocked:    &lineage{findIssuance: m.options.FindIssuance, named: specification.GetBlockedPrincipals()},
-		comparison: c, request: request, plan: plan, visitDiff: visitDiff,
+		suspects:    m.newLineage(specification, listNamedPrincipals(specification)),
+		blocked:     &lineage{findIssuance: m.options.FindIssuance, named: specification.GetBlockedPrincipals()},
+		laterTokens: m.newSeparateLineages(specification),
+		comparison:  c, request: request, plan: plan, visitDiff: visitDiff,
 		ancestorIssuances: map[token.ID]*history.Version{}, reinstatedWrites: map[writeID]bool{},
 	}
 	if p.wildcards, err = shard.LoadWildcards(ctx); err != nil {
@@ -131,6 +132,8 @@ type planner struct {
 	// suspects traces the writes that the plan undoes to the named principals, and blocked traces those that it brings back, which
 	// precede the target time, to the blocked ones.
 	suspects, blocked *lineage
+	// laterTokens has a lineage from the target time for each blocked principal alone. The blocked ones include its tokens.
+	laterTokens map[string]*lineage
 	// possibleWriters are the blocked principals that can have made a write which the shard's history lacks.
 	possibleWriters []string
 	// ancestorIssuances is the cache of findAncestorIssuance.
