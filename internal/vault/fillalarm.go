@@ -15,6 +15,11 @@ import (
 // listFillAlarms names the principal that wrote most if the free space would not last for fill_alarm_horizon. The stores
 // refuse no rate that the vault's size sustains, so only an operator can stop such a principal.
 func (s *Server) listFillAlarms() []*vaultv1.Alarm {
+	objectCount := uint64(len(s.archive.ListShards())) * uint64(s.config.FillAlarmHorizon.Seconds()/history.ObjectInterval.Seconds())
+	if inodeCount := s.config.CountUsableObjectInodes(); inodeCount < objectCount {
+		return []*vaultv1.Alarm{{Type: vaultv1.AlarmType_ALARM_TYPE_FILLING, Node: s.config.Name, Message: fmt.Sprintf(
+			"usable_inodes=%d last less than %s, in which the shards add %d files", inodeCount, s.config.FillAlarmHorizon, objectCount)}}
+	}
 	growth := s.archive.MeasureGrowth()
 	expectedBytes := float64(growth.ByteCount) * s.config.FillAlarmHorizon.Seconds() / history.GrowthWindow.Seconds()
 	if s.config.Storage.S3 != (setup.S3Storage{}) {

@@ -142,7 +142,7 @@ func loadArchiveOptions(ctx context.Context, c *setup.Config) (history.Options, 
 		Copy: c.GetSelf().Zone, Store: store, Keys: keys, FS: vfs.Default, Directory: c.DataDirectory,
 		OwnsShard: c.OwnsShard, MinimumFreeBytes: uint64(c.MinimumFreeSpace), MaintenanceRate: int64(c.MaintenanceRate),
 		AcceptsLostManifests: c.AcceptsLostManifests, StoreLocation: c.FormatStoreLocation(),
-		IndexCacheBytes: c.GetIndexCacheBytes(), ManifestsPerIndexFile: c.ManifestsPerIndexFile,
+		IndexCacheBytes: c.GetIndexCacheBytes(), ManifestsPerIndexFile: c.ManifestsPerIndexFile, CheckVolumes: c.CheckVolumes,
 	}, err
 }
 

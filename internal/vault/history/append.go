@@ -17,6 +17,8 @@ const (
 	finalizeInterval = 15 * time.Second
 	// finalizeJitter shortens that at random, so that the shards do not finalize together.
 	finalizeJitter = 3 * time.Second
+	// ObjectInterval is the mean time between the objects of a shard, even an idle one: a segment and a manifest per finalization.
+	ObjectInterval = (finalizeInterval - finalizeJitter/2) / 2
 	// maxSequence leaves room for the flag in a stamp.
 	maxSequence = math.MaxInt64 >> 1
 )

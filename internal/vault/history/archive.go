@@ -37,7 +37,7 @@ const maxParallelShards = 4
 // maintenanceBurstBytes may pass Options.MaintenanceRate at once.
 const maintenanceBurstBytes = 4 << 20
 
-// ErrDiskFull reports that the data directory has less free space than Options.MinimumFreeBytes.
+// ErrDiskFull reports that the data directory has less free space than Options.MinimumFreeBytes, or that Options.CheckVolumes has failed.
 var ErrDiskFull = errors.New("vault disk is full")
 
 // Options configures an Archive.
@@ -57,6 +57,8 @@ type Options struct {
 	OwnsShard func(shard uint32) bool
 	// MinimumFreeBytes is the free space below which ingest stops, so that reads and expiry keep working.
 	MinimumFreeBytes uint64
+	// CheckVolumes, if set, stops ingest for what the free bytes of Directory do not show. It takes the bytes of the writes in progress.
+	CheckVolumes func(writingBytes uint64) error
 	// MaintenanceRate is the bytes per second that building images and index files may read. Zero is unlimited.
 	MaintenanceRate int64
 	// IndexCacheBytes bounds the local copies of parts of index files. With zero, there are none.
@@ -79,6 +81,8 @@ type Archive struct {
 	growth             growthCounter
 	// writingBytes is the space that reserveSpace has handed out.
 	writingBytes atomic.Uint64
+	// hasBallast is set by the first attempt to allocate the ballast.
+	hasBallast atomic.Bool
 	// remoteReads has a value for each read of documents that is in flight to a remote object store.
 	remoteReads chan struct{}
 	// getNeededTime is the argument of KeepHistoryFrom, or nil.
@@ -102,8 +106,8 @@ func Open(ctx context.Context, options Options) (*Archive, error) {
 			return nil, fmt.Errorf("open archive: %w", err)
 		}
 	}
-	if err := options.adjustBallast(); err != nil {
-		options.Logger.Warn("the space for a start on a full disk is not reserved", "error", err)
+	if err := options.releaseBallastIfFull(); err != nil {
+		options.Logger.Warn("the space for a start on a full disk is not released", "error", err)
 	}
 	options.reportProgress("opening the index")
 	index, err := openIndex(options)

@@ -14,21 +14,29 @@ const (
 	maxBallastBytes, ballastDivisor = 16 << 20, 8
 )
 
-// adjustBallast gives the ballast up if the disk is full, and allocates it if the disk has its minimum.
-func (o *Options) adjustBallast() error {
-	usage, err := o.FS.GetDiskUsage(o.Directory)
+func (o *Options) computeBallastBytes() uint64 {
+	return min(o.MinimumFreeBytes/ballastDivisor, maxBallastBytes)
+}
+
+// releaseBallastIfFull must precede the opening of the index.
+func (o *Options) releaseBallastIfFull() error {
+	if usage, err := o.FS.GetDiskUsage(o.Directory); err == nil && usage.AvailBytes < o.computeBallastBytes() {
+		return o.FS.RemoveAll(path.Join(o.Directory, ballastName))
+	}
+	return nil
+}
+
+// allocateBallast acts once, as soon as spareBytes, the free space that ingest does not need, has room for the ballast.
+func (a *Archive) allocateBallast(spareBytes uint64) {
+	size := a.options.computeBallastBytes()
+	if size == 0 || spareBytes < size || a.hasBallast.Swap(true) {
+		return
+	}
+	file, err := a.options.FS.OpenReadWrite(path.Join(a.options.Directory, ballastName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, int64(size)), file.Close())
+	}
 	if err != nil {
-		return nil //nolint:nilerr // A disk of unknown size gets none.
+		a.options.Logger.Warn("the space for a start on a full disk is not reserved", "error", err)
 	}
-	size, ballastPath := min(o.MinimumFreeBytes/ballastDivisor, maxBallastBytes), path.Join(o.Directory, ballastName)
-	if usage.AvailBytes < size {
-		return o.FS.RemoveAll(ballastPath)
-	} else if size == 0 || usage.AvailBytes < o.MinimumFreeBytes+size {
-		return nil
-	}
-	file, err := o.FS.OpenReadWrite(ballastPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Preallocate(0, int64(size)), file.Close())
 }

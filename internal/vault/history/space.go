@@ -36,10 +36,18 @@ func (a *Archive) reserveFrameSpace(items [][]byte) (release func(), err error) 
 func (a *Archive) reserveSpace(byteCount, indexBytes uint64) (release func(), err error) {
 	writingBytes := a.writingBytes.Add(byteCount)
 	release = func() { a.writingBytes.Add(-byteCount) }
-	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
-	if err == nil && usage.AvailBytes < a.options.MinimumFreeBytes+indexBytes+writingBytes {
-		return release, fmt.Errorf("%w: free_bytes=%d, minimum %d, %d for the index, and %d for the writes in progress",
-			ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes, indexBytes, writingBytes)
+	if a.options.CheckVolumes != nil {
+		if err := a.options.CheckVolumes(writingBytes); err != nil {
+			return release, fmt.Errorf("%w: %w", ErrDiskFull, err)
+		}
+	}
+	if usage, err := a.options.FS.GetDiskUsage(a.options.Directory); err == nil {
+		requiredBytes := a.options.MinimumFreeBytes + indexBytes + writingBytes
+		if usage.AvailBytes < requiredBytes {
+			return release, fmt.Errorf("%w: free_bytes=%d, minimum %d, %d for the index, and %d for the writes in progress",
+				ErrDiskFull, usage.AvailBytes, a.options.MinimumFreeBytes, indexBytes, writingBytes)
+		}
+		a.allocateBallast(usage.AvailBytes - requiredBytes)
 	}
 	return release, a.index.checkWritable()
 }

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"errors"
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -60,4 +61,38 @@ func TestShardsReserveTheSpaceOfTheirFrames(t *testing.T) {
 	require.NoError(t, appendDocument(0))
 	require.ErrorIs(t, concurrentErr, history.ErrDiskFull)
 	require.NoError(t, appendDocument(1))
+}
+
+func TestIngestStopsWhileAnotherVolumeIsFull(t *testing.T) {
+	var isFull atomic.Bool
+	f := newFixture(t, 1, func(options *history.Options) {
+		options.CheckVolumes = func(uint64) error {
+			if isFull.Load() {
+				return errors.New("free_inodes=0")
+			}
+			return nil
+		}
+	})
+	f.write(1)
+	isFull.Store(true)
+	require.ErrorIs(t, f.shard.Append(t.Context(), nil), history.ErrDiskFull)
+	isFull.Store(false)
+	f.write(1)
+}
+
+func TestBallastReturnsWithTheFreeSpace(t *testing.T) {
+	const minimumBytes = 1 << 30
+	disk := &limitedDisk{FS: vfs.NewMem()}
+	options := historytest.NewOptions(t)
+	useFileSystem(disk)(&options)
+	options.MinimumFreeBytes = minimumBytes
+	archive := historytest.OpenArchive(t, options, 1)
+	ballastPath := disk.PathJoin(options.Directory, "ballast")
+	_, err := disk.Stat(ballastPath)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	disk.freeBytes.Store(2 * minimumBytes)
+	require.NoError(t, archive.ListShards()[0].Append(t.Context(), [][]byte{historytest.NewLog(0).Add(new(logentry.Entry))}))
+	_, err = disk.Stat(ballastPath)
+	require.NoError(t, err)
 }

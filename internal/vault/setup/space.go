@@ -33,9 +33,8 @@ func (c *Config) MeasureSpace(requiredFreeBytes uint64) *nodepb.ArchiveSpace {
 	if err != nil {
 		return nil
 	}
-	// minimum_free_space applies only to the file system of the data directory.
 	if !areOnSameDevice(c.DataDirectory, c.getObjectDirectory()) {
-		usableBytes = objects.AvailBytes
+		usableBytes = objects.AvailBytes - min(objects.AvailBytes, c.computeObjectReserve(objects.TotalBytes))
 	}
 	return &nodepb.ArchiveSpace{UsableBytes: min(space.GetUsableBytes(), usableBytes), TotalBytes: min(space.GetTotalBytes(), objects.TotalBytes)}
 }

@@ -1,0 +1,14 @@
+# The vault counted neither inodes nor the objects' own volume
+
+**Found by** a model-run test on real processes, with small tmpfs volumes and emulated days.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| An idle copy of 12 shards took 169,000 inodes a day. It ran out without an alarm, and then could not start. | The reserve and the alarm `filling` counted only bytes. | Ingest stops with 4,096 inodes left. `filling` compares the rest with the files that the shards add within its horizon. | `TestIngestLeavesInodesAndSpaceForExpiryOnEachVolume` |
+| A copy whose `storage.directory` had its own volume filled that to the last byte, and never expired anything. | `minimum_free_space` applied only to the data directory, and expiry signs a manifest before it deletes. | That volume keeps the minimum too, or a quarter of its size. | The same, and `TestIngestStopsWhileAnotherVolumeIsFull` |
+| A node started on a full disk only once. | Only a start allocated the ballast. | The first write that finds room allocates it. | `TestBallastReturnsWithTheFreeSpace` |
+
+The finder's scripts for the first and the third now pass. Its script for the second shrinks the volume before the copy has any image, and still reports that nothing expires, because
+history expires only up to an image. With a volume that the copy's own objects fill, it expires the same four days as an intact copy.
+
+Longer segments for idle shards would save inodes only where nothing is written, so the rate is unchanged. **Cost:** one or two further `statfs` calls for each batch that the vault syncs, which was not measured.
