@@ -66,3 +66,18 @@ follower, had lost about a quarter of its CPU time to its host, and its name mad
 ## 400 GB again
 
 **Question.** Was the slow source the cause of the restore's long tail and of the vault's lag? Only the same machines can show that.
+
+One run at 8c0d2d20, with the same layout and commands on other machines. Each generator loaded as an operator of its own, so no quota refused it, and the load took 422 s.
+The cluster had 33.9 million tokens. The generators did not fail over, and ran for 200 s, from before the restore until two minutes after it.
+
+| Under the standard load | First run | This run |
+|---|---|---|
+| The restore of 40 GB, 15.6 GB compressed | 159 s | **67 s**, of which the plan took 5.9 s |
+| The complete comparison | No mismatch | No mismatch, after about 13 minutes |
+| Failed requests and wrong answers | 0 | 0 |
+| Check p99, by generator | 43 to 56 ms | 75 to 82 ms |
+| Revocation p99, by generator | 74 to 102 ms | 87 to 93 ms |
+| The vault's lag p99, by the restore's benchmark | 34 s | 6.6 s, and 8.5 s at most |
+
+67 s is what the fast two thirds of the first run took. Steal time was not sampled, so this run does not show whether any source was slow. It shows that the target is met without a
+long tail, and not that the fix removed the first run's.
