@@ -120,3 +120,16 @@ budget before that shrank, so the test now waits until the node reports the cap.
 
 `TestLateVoterDoesNotEndTheWaitOfBackups` once timed out in its set-up. The voter that it kills had become the leader, so the three that were left had no quorum, did not know of the commit, and could not feed the vault.
 The test stops the vault for good in its next step, so it no longer waits for the archive. Its assertions are unchanged.
+
+## A healed partition delivers what it withheld
+
+The link proxy withholds bytes and never discards them, even if their sender has died. A stream only ends after 3 s of silence. Two cold-start tests isolate a voter so that it misses a revocation, and healed the partition after
+1 to 3 s. So the voter, or its gateway, could still receive that revocation.
+
+| Test | Effect | Now |
+|---|---|---|
+| `TestLaggingVoterDoesNotEndTheWaitOfBackups` | If c1 was not the leader, as in 2 of 16 runs, its gateway could contradict the shard, and the expected message never appeared. With another leader forced, 1 of 12 runs failed so. | c1 is the leader when it is isolated. A new leader sends it no write until it answers. |
+| `TestLateVoterDoesNotEndTheWaitOfBackups` | It could not fail by this, but it missed its bug: with `HasColdStarts` always false, only 3 of 6 runs failed. | a1 leads, and the partition lasts 4 s. That mutant fails 6 of 6 runs. |
+
+Making c1 the leader in the second test too was tried first. The mutant then failed only 1 of 6 runs, probably because the backups' leader takes the same term as the lost entry, which it then does not overwrite.
+The first test still fails 3 of 3 runs if any one voter may end the wait. Both passed 30 of 30 runs on saturated cores, and 10 of 10 with the race detector. Their assertions are unchanged.

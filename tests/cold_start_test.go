@@ -2,6 +2,7 @@ package tests
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,9 @@ func TestLaggingVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 	require.NoError(t, errors.Join(c.SaveData("a1"), c.SaveData("b1")))
 	c.startNodes(restored...)
 	require.NoError(t, c.WaitUntilReady(c.ctx, c.listGateways()...))
+	// A partition only withholds bytes. What another leader has sent to c1's store or gateway would arrive after a quick Heal, but a
+	// new leader sends them no write until they answer.
+	c.pinLeader(ledgerAccount, "c1")
 	require.NoError(t, c.Isolate("c1"))
 	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
 	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
@@ -244,12 +248,14 @@ func TestLateVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 		c.testCluster.waitForVoters(6, survivesTwoStores)
 	}
 	c.waitForArchive(c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime)
+	// As a follower, b2 stops before it knows of the commit.
+	c.pinLeader(ledgerAccount, "a1")
+	leaderClient := c.openGatewayClient("a1")
 	require.NoError(t, errors.Join(c.Isolate("c1"), c.Isolate("c2")))
-	c.commitWrite(client.RevokeToken{TokenID: subject.TokenID})
-	require.NoError(t, c.KillNodes("b2"))
-	// The vault cannot be awaited: if b2 was the leader, no running voter knows of the commit. It stays down from here on.
-	time.Sleep(time.Second)
-	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
+	require.NoError(t, c.writeUntilAnswered(leaderClient, client.RevokeToken{TokenID: subject.TokenID}))
+	require.NoError(t, c.KillNodes(slices.Concat([]string{"b2"}, restored, c.listVaultNodes())...))
+	// The partition withholds the revocation from zone c, which would still receive it unless its streams time out first.
+	time.Sleep(4 * time.Second)
 	for _, name := range restored {
 		require.NoError(t, c.RestoreData(name))
 	}
