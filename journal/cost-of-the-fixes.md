@@ -40,3 +40,23 @@ No answer was wrong, no request failed and no restored record differed. The flee
 | Longest write, ms | 249, 250, 261 | 86, 87, 112 |
 | Restore, s | 13.5, 7.1, 8.8 | 8.4, 12.8, 6.8 |
 | Check p99 during it, ms | 12, 19, 7 | 27, 16, 121 |
+
+## A restore against f6611218
+
+The failures during a restore raised the question whether a change after f6611218 had caused them. The suspect was the [bounded wait in the vault's disk queue](bug-disk-queue-delayed-the-vault.md).
+
+```sh
+tessaly bench check --dataset varied --accounts 70000 --tokens 1000000 --duration 20s --restore-bytes 1GiB
+```
+
+On a noisy host, four alternating runs failed 29,242, 10,844, 0 and 0 requests at e6ed93a6, and 0, 1,994, 0 and 0 at f6611218. A later series, on a quieter host, failed none:
+
+| During the restore | f6611218 | 8c0d2d20 |
+|---|---|---|
+| Check p99, ms | 16.4; 12.7; 11.5 | 12.6; 11.1; 8.6 |
+| Revocation p99, ms | 81; 72; 86 | 35; 31; 38 |
+| The restore, s | 15.3; 8.0; 7.2 | 10.7; 10.6; 15.0 |
+| Vault lag p99 of the whole run, s | 1.10; 1.70; 1.09 | 0.83; 0.81; 0.82 |
+| CPU time that the host withheld, s | 75; 2; 2 | 7; 5; 1 |
+
+So on a quiet host, revocations wait half as long and the vault's lag meets its target, while the restore takes longer. Whether the new code fails more on a noisy host is still unknown.
