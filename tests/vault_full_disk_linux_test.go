@@ -3,9 +3,6 @@
 package tests
 
 import (
-	"os"
-	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,14 +23,7 @@ func TestVaultNodeStartsAndRestoresOnAFullDisk(t *testing.T) {
 	c.waitForCompleteHistory(c.writeVersion("damaged").CommitTime)
 	require.NoError(t, c.KillNodes(c.listVaultNodes()...))
 
-	filler, err := os.Create(filepath.Join(c.getNode(name).DataDirectory, "filler"))
-	require.NoError(t, err)
-	for block := make([]byte, 1<<20); err == nil; {
-		_, err = filler.Write(block)
-	}
-	require.ErrorIs(t, err, syscall.ENOSPC)
-	require.NoError(t, filler.Close())
-
+	c.takeFreeSpace(name)
 	c.startNodes(name)
 	require.NoError(t, c.WaitUntilReady(c.ctx, name))
 	c.requireRestoredVersion(intact.CommitTime, "intact")

@@ -102,6 +102,9 @@ func (n *node) listDiskProblems() []string {
 	if _, found := n.topology.NodeByStoreID(n.self.StoreId); !found {
 		return []string{"the store has a new data directory, and waits for the metadata group to admit it"}
 	}
+	if n.store.IsDiskFull() {
+		return []string{"the disk is full, so the store takes only the entries that a quorum needs from it"}
+	}
 	if n.host.Status().DiskStalled {
 		return []string{"the disk is stalled"}
 	}

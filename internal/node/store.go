@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tessaly/registry/internal/base/diskwait"
 	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -48,7 +49,7 @@ func addDiskAdvice(err error) error {
 	switch {
 	case store.IsCorrupt(err):
 		return fmt.Errorf("%w; %s", err, lostDiskAdvice)
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+	case diskwait.IsFull(err), errors.Is(err, syscall.EFBIG):
 		return fmt.Errorf("%w; %s", err, fullDiskAdvice)
 	default:
 		return err

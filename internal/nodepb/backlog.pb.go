@@ -216,7 +216,9 @@ type DiskReport struct {
 	// The free space and the saved entries, less what the committed entries will take once they are flushed.
 	AvailableBytes int64 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// store.minimum_free_space.
-	ReserveBytes  int64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	ReserveBytes int64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// The disk has refused a write of the Raft log, which waits for space.
+	IsLogWaiting  bool `protobuf:"varint,3,opt,name=is_log_waiting,json=isLogWaiting,proto3" json:"is_log_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *DiskReport) GetReserveBytes() int64 {
 	return 0
 }
 
+func (x *DiskReport) GetIsLogWaiting() bool {
+	if x != nil {
+		return x.IsLogWaiting
+	}
+	return false
+}
+
 var File_internal_nodepb_backlog_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_backlog_proto_rawDesc = "" +
@@ -287,11 +296,12 @@ const file_internal_nodepb_backlog_proto_rawDesc = "" +
 	"\alog_run\x18\x02 \x01(\v2\x1c.tessaly.node.v1.SequenceRunR\x06logRun\"W\n" +
 	"\vSequenceRun\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\"Z\n" +
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\"\x80\x01\n" +
 	"\n" +
 	"DiskReport\x12'\n" +
 	"\x0favailable_bytes\x18\x01 \x01(\x03R\x0eavailableBytes\x12#\n" +
-	"\rreserve_bytes\x18\x02 \x01(\x03R\freserveBytesB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
+	"\rreserve_bytes\x18\x02 \x01(\x03R\freserveBytes\x12$\n" +
+	"\x0eis_log_waiting\x18\x03 \x01(\bR\fisLogWaitingB-Z+github.com/tessaly/registry/internal/nodepbb\x06proto3"
 
 var (
 	file_internal_nodepb_backlog_proto_rawDescOnce sync.Once

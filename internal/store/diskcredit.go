@@ -54,8 +54,8 @@ type creditLimits struct {
 	leaderCount int64
 }
 
-// floorDivisors divide store.minimum_free_space into the space that a DiskUse never takes.
-var floorDivisors = map[DiskUse]int64{DiskUseMostOfReserve: 8, DiskUseHalfReserve: 4, DiskUseNoReserve: 2}
+// floorDivisors divide store.minimum_free_space into the space that a DiskUse never takes. DiskUseWholeReserve has no floor.
+var floorDivisors = map[DiskUse]int64{DiskUseWholeReserve: 0, DiskUseMostOfReserve: 8, DiskUseHalfReserve: 4, DiskUseNoReserve: 2}
 
 // ReportDisk returns ProbeResponse.Disk, which must not be modified. It performs no I/O.
 func (s *Store) ReportDisk() *nodepb.DiskReport { return s.credit.report.Load() }
@@ -65,15 +65,17 @@ func (s *Store) runDiskSampling() {
 	for interval := time.Duration(0); s.waitForInterval(interval); {
 		sample := diskSample{time: s.options.Clock.Monotonic(), committedBytes: s.credit.committedBytes.Load()}
 		interval = diskSampleInterval
+		acceptedBytes, queuedBytes := s.host.CountLogWriteBytes()
 		_, _ = s.measureDisk() // Maintenance reports the error.
 		if s.GetFreeBytes() == math.MaxInt64 {
 			interval = maintenanceInterval
 			continue
 		}
+		s.updateLogLimit(acceptedBytes - queuedBytes)
 		// The backlog gives way to writes.
 		sample.availableBytes = s.GetUnreservedBytes() + s.savedLog.countBytes()
 		s.credit.samples = append(s.credit.samples[max(len(s.credit.samples)+1-diskSampleCount, 0):], sample)
-		s.credit.report.Store(&nodepb.DiskReport{AvailableBytes: sample.availableBytes, ReserveBytes: s.options.ReserveBytes})
+		s.credit.report.Store(&nodepb.DiskReport{AvailableBytes: sample.availableBytes, ReserveBytes: s.options.ReserveBytes, IsLogWaiting: s.isLogWaiting()})
 		s.updateCreditLimits(sample)
 	}
 }
@@ -96,7 +98,12 @@ func (c *diskCredit) findCommittedBytes(instant time.Duration) int64 {
 func (s *Store) updateCreditLimits(own diskSample) {
 	amplification := s.credit.estimateAmplification()
 	computeLimit := func(report *nodepb.DiskReport, committedBytes int64, use DiskUse) int64 {
-		spareBytes := report.GetAvailableBytes() - report.GetReserveBytes()/floorDivisors[use]
+		if report.GetIsLogWaiting() {
+			return exhaustedLimit
+		} else if use == DiskUseWholeReserve {
+			return unlimitedBytes
+		}
+		spareBytes := report.GetAvailableBytes() - max(report.GetReserveBytes()/floorDivisors[use], computeFullDiskBytes(report.GetReserveBytes()))
 		if spareBytes <= 0 {
 			return exhaustedLimit
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -19,7 +20,7 @@ import (
 type DiskUse int
 
 const (
-	// DiskUseWholeReserve is for small writes that must never be refused.
+	// DiskUseWholeReserve is for small writes that are refused only if the Raft logs cannot be written.
 	DiskUseWholeReserve DiskUse = iota
 	// DiskUseMostOfReserve is for the writes of a restore that are small, or replace larger documents. Only diskCredit limits them.
 	DiskUseMostOfReserve
@@ -39,8 +40,8 @@ func newSpaceShortageError(shard uint32) error {
 
 // checkDiskSpace judges a submission of byteCount.
 func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error {
-	if use == DiskUseWholeReserve {
-		return nil
+	if err := s.checkLogWritable(shard); err != nil || use == DiskUseWholeReserve {
+		return err
 	}
 	isShort, isOut, isUnknown := s.options.GetSpaceShortage(GetGroup(shard))
 	if isOut && use != DiskUseMostOfReserve || isShort && use == DiskUseNoReserve {
@@ -49,7 +50,7 @@ func (s *Store) checkDiskSpace(shard uint32, use DiskUse, byteCount int64) error
 		// The gateway repeats the call, and the first probes of a store that has started take under a second.
 		return status.Errorf(codes.Unavailable, "shard=%d has no quorum that is known to be above store.minimum_free_space", shard)
 	}
-	return s.checkDiskCredit(shard, use, byteCount)
+	return cmp.Or(s.checkDiskCredit(shard, use, byteCount), s.checkOwnDisk(shard, byteCount))
 }
 
 // classifyWriteDiskUse treats a rotation as an ordinary write, because it copies a document. The deletes of other

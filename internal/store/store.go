@@ -83,6 +83,7 @@ type Store struct {
 	// unreservedBytes is the result of GetUnreservedBytes.
 	unreservedBytes atomic.Int64
 	credit          diskCredit
+	fullDisk        fullDiskState
 	// admittedBytes is the size of the requests that wait for evaluation or release, over all shards.
 	admittedBytes atomic.Int64
 	// applyQueueBytes bounds the committed entries that wait for the state database, over all shards.
@@ -111,21 +112,9 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store: data_directory=%s has free_bytes=%d, expected at least %d: %w",
 			options.DataDirectory, usage.AvailBytes, minStartBytes, syscall.ENOSPC)
 	}
-	db, err := statedb.Open(statedb.Options{
-		Directory:     options.FS.PathJoin(options.DataDirectory, stateDirectoryName),
-		FS:            options.FS,
-		CacheBytes:    options.CacheBytes,
-		MemTableBytes: options.MemTableBytes,
-		ReserveBytes:  options.ReserveBytes,
-		Logger:        options.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
 	s := &Store{
 		rateLimiter:     ratelimit.NewLimiter(),
 		options:         options,
-		db:              db,
 		metrics:         newMetrics(options.Metrics),
 		pacing:          newBackgroundPacing(&options),
 		applyQueueBytes: semaphore.NewWeighted(maxApplyQueueBytes),
@@ -136,6 +125,20 @@ func Open(options Options) (*Store, error) {
 	s.freeBytes.Store(math.MaxInt64)
 	s.unreservedBytes.Store(math.MaxInt64)
 	s.running, s.stop = context.WithCancelCause(context.Background())
+	db, err := statedb.Open(statedb.Options{
+		Directory:     options.FS.PathJoin(options.DataDirectory, stateDirectoryName),
+		FS:            options.FS,
+		CacheBytes:    options.CacheBytes,
+		MemTableBytes: options.MemTableBytes,
+		ReserveBytes:  options.ReserveBytes,
+		Logger:        options.Logger,
+		WaitForSpace:  s.waitForSpace,
+	})
+	if err != nil {
+		s.stop(err)
+		return nil, err
+	}
+	s.db = db
 	if err := s.openHost(); err != nil {
 		s.stop(err)
 		return nil, errors.Join(fmt.Errorf("open store: data_directory=%s: %w", options.DataDirectory, err), db.Close())
@@ -186,6 +189,7 @@ func (s *Store) openHost() (err error) {
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
+	options.IsDiskFull, options.WaitForSpace = s.IsDiskFull, s.waitForLogSpace
 	options.GetMaxHeldLogBytes = s.getMaxHeldLogBytes
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	options.HasColdStarts = func(group uint32) bool { return group != MetadataGroup && s.options.ArchiveCopyCount > 0 }
@@ -197,7 +201,8 @@ func (s *Store) openHost() (err error) {
 
 func (s *Store) openStateMachine(raft *multiraft.Replica) (multiraft.StateMachine, error) {
 	if raft.Group() == MetadataGroup {
-		return s.options.OpenMetadataStateMachine(raft)
+		machine, err := s.options.OpenMetadataStateMachine(raft)
+		return waitingStateMachine{machine, s.waitForSpace}, err
 	}
 	shard := raft.Group() - GetGroup(0)
 	if shard >= token.MaxShardCount {

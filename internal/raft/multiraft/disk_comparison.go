@@ -84,6 +84,9 @@ func (c *logComparer) listComparableDigests(message *raftpb.Message) (digests []
 
 // receiveAppend steps a leader's append once the entries that the log already has are found equal.
 func (c *logComparer) receiveAppend(message *raftpb.Message) {
+	if c.replica.lacksSpaceForAppend() {
+		return
+	}
 	if c.isComparing {
 		if c.queuedBytes < maxInflightBytes { // The leader repeats a dropped append.
 			c.queuedAppends, c.queuedBytes = append(c.queuedAppends, message), c.queuedBytes+outgoing{message: message}.estimateSize()

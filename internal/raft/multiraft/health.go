@@ -80,6 +80,9 @@ func (h *Host) measureHealth() {
 	if !h.isStalled(health) {
 		health.syncLatency = latency.Median
 	}
+	if h.options.IsDiskFull() {
+		health.syncLatency = max(health.syncLatency, (stallTicks+1)*h.tickInterval)
+	}
 	health.isOverloaded = (h.isStalled(health) || h.options.HasApplyBacklog()) && h.leadsAnyGroup()
 	var reportCount, lateCount, probationCount int
 	var delaySum time.Duration

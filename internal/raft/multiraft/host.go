@@ -99,7 +99,7 @@ func Open(options Options) (*Host, error) {
 	h.applyWorkers.host = h
 	var err error
 	h.log, err = raftlog.Open(raftlog.Options{
-		FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize,
+		FS: options.FS, Directory: options.Directory, SegmentSize: options.SegmentSize, WaitForSpace: options.WaitForSpace,
 		AfterSync: h.mark.advance, ObserveSync: options.ObserveSync, AfterCallbacks: h.Flush, Metrics: options.Metrics,
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/tessaly/registry/internal/base/diskwait"
 	"github.com/tessaly/registry/internal/raft/raftlog"
 	"github.com/tessaly/registry/internal/transport"
 )
@@ -96,6 +97,11 @@ type Options struct {
 	ObserveSync func(time.Duration)
 	// IsLowOnSpace must not block. While it returns true, no more log is kept for a copy of the state than for a follower.
 	IsLowOnSpace func() bool
+	// IsDiskFull is called for each append and must not block. While it returns true, the disk counts as stalled, and the store takes no
+	// snapshots, and no entries of the groups that have a quorum without it.
+	IsDiskFull func() bool
+	// WaitForSpace is raftlog.Options.WaitForSpace.
+	WaitForSpace diskwait.Func
 	// GetMaxHeldLogBytes must not block. No follower and no copy of the state keeps more log than that, or than RetainedLogBytes if
 	// that is more. The default is unlimited.
 	GetMaxHeldLogBytes func() int64
@@ -147,6 +153,9 @@ func (o *Options) normalize() error {
 	}
 	if o.IsLowOnSpace == nil {
 		o.IsLowOnSpace = func() bool { return false }
+	}
+	if o.IsDiskFull == nil {
+		o.IsDiskFull = func() bool { return false }
 	}
 	if o.GetMaxHeldLogBytes == nil {
 		o.GetMaxHeldLogBytes = func() int64 { return math.MaxInt64 }

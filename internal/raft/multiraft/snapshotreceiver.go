@@ -26,6 +26,8 @@ func (s *snapshotReceiver) receiveSnapshot(first *nodepb.RaftSnapshotChunk, rece
 	r := s.replica
 	if r.host.health.Load().syncLatency > r.host.options.SnapshotTimeout {
 		return errors.New("the store's disk is stalled")
+	} else if r.host.options.IsDiskFull() {
+		return errors.New("the store's disk is full")
 	}
 	slots := r.host.incomingSnapshots.slots
 	if first.IsUrgent {

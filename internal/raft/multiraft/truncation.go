@@ -20,7 +20,7 @@ func (h *Host) runMaintenance() {
 			err = h.log.Compact()
 		}
 		// Without writes, a disk that was slow once would count as slow forever.
-		if err == nil && h.health.Load().syncLatency > minSlowLatency {
+		if err == nil && h.health.Load().syncLatency > minSlowLatency && !h.options.IsDiskFull() {
 			err = h.log.Probe()
 		}
 		if err != nil {

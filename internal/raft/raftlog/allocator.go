@@ -24,6 +24,8 @@ const (
 	fillFrameCount = 512
 	// While the active segment has filled blocks left, that also waits until a fillStartDivisor-th of them is used.
 	fillStartDivisor = 8
+	// A segment that would take over a preallocationDivisor-th of the free space grows with its frames instead.
+	preallocationDivisor = 3
 	// The filling writes fillChunkSize bytes per fillInterval, so that it delays no frame for long.
 	fillChunkSize = 512 << 10
 	fillInterval  = 6 * time.Millisecond
@@ -104,7 +106,7 @@ func (a *segmentAllocator) fillChunk(s *segment) bool {
 		a.filledNumber.Store(s.number)
 		return false
 	}
-	if s.writer.writeBlocks(getZeroChunk()[:size], s.filledSize) != nil {
+	if !s.isPreallocated || s.writer.writeBlocks(getZeroChunk()[:size], s.filledSize) != nil {
 		return false
 	}
 	s.filledSize += size
@@ -163,9 +165,12 @@ func (a *segmentAllocator) createSegment(number uint32) (*segment, error) {
 
 // writeHeader also sets s.filledSize, and s.writer, to a direct one if the file system accepts that for the header.
 func (a *segmentAllocator) writeHeader(s *segment, path string) error {
-	// Other errors mean that the file system does not support preallocation.
-	if err := s.file.Preallocate(0, a.options.SegmentSize); errors.Is(err, syscall.ENOSPC) {
-		return err
+	usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
+	if s.isPreallocated = err != nil || int64(usage.AvailBytes/preallocationDivisor) >= a.options.SegmentSize; s.isPreallocated {
+		// Other errors mean that the file system does not support preallocation.
+		if err := s.file.Preallocate(0, a.options.SegmentSize); errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
 	}
 	info, err := s.file.Stat()
 	if err != nil {

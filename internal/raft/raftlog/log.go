@@ -19,6 +19,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessaly/registry/internal/base/diskwait"
 )
 
 const (
@@ -54,6 +56,8 @@ type Options struct {
 	AfterSync func(sequence uint64) error
 	// ObserveSync, unless nil, gets the duration of each frame on the writer goroutine. It must not block.
 	ObserveSync func(time.Duration)
+	// WaitForSpace runs on the writer goroutine if a full disk has refused a frame. Without it, that fails the log.
+	WaitForSpace diskwait.Func
 	// AfterCallbacks runs on the writer goroutine after the callbacks of each batch of writes.
 	AfterCallbacks func()
 	Metrics        prometheus.Registerer
@@ -234,6 +238,9 @@ func (l *Log) LiveBytes() int64 {
 // QueuedBytes returns the memory held by writes that are not yet durable. Enqueue never blocks, so
 // callers bound it by refusing new work.
 func (l *Log) QueuedBytes() int64 { return l.queue.bytes.Load() }
+
+// AcceptedBytes returns the sum of all increases of QueuedBytes.
+func (l *Log) AcceptedBytes() int64 { return l.queue.acceptedBytes.Load() }
 
 // SyncLatency returns the recent durations of writing and syncing a frame.
 func (l *Log) SyncLatency() SyncLatency { return l.latency.getLatency() }

@@ -38,6 +38,8 @@ type segment struct {
 	writer blockWriter
 	// filledSize is the offset up to which the file was written before its first frame. It belongs to writer's goroutine.
 	filledSize int64
+	// isPreallocated is false if the disk had too little space. The file is then not filled either.
+	isPreallocated bool
 
 	// fileMutex keeps the file from being closed and recycled during a read.
 	fileMutex sync.RWMutex

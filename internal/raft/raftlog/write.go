@@ -164,6 +164,8 @@ type writeQueue struct {
 	err   error
 	// bytes includes the batch that is being written.
 	bytes atomic.Int64
+	// acceptedBytes never decreases.
+	acceptedBytes atomic.Int64
 }
 
 func (q *writeQueue) push(r *request) error {
@@ -175,6 +177,7 @@ func (q *writeQueue) push(r *request) error {
 	}
 	q.requests = append(q.requests, r)
 	q.bytes.Add(r.bytes)
+	q.acceptedBytes.Add(r.bytes)
 	if !r.isStaged {
 		q.markDue()
 	}

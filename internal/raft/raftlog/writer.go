@@ -121,7 +121,11 @@ func (w *writer) startFrame() error {
 			return fmt.Errorf("close segment=%d: %w", w.active.number, err)
 		}
 	}
-	next, err := w.log.allocator.takeSegment()
+	var next *segment
+	err := w.log.options.WaitForSpace.Repeat(func() (err error) {
+		next, err = w.log.allocator.takeSegment()
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -167,7 +171,7 @@ func (w *writer) syncFrame() error {
 	sequence, offset := l.sequence.Load()+1, w.encoder.frameOffset
 	encoded, blocks := w.encoder.finishFrame(sequence)
 	l.waitForSyncDelay()
-	if err := s.writer.writeBlocks(blocks, offset); err != nil {
+	if err := l.options.WaitForSpace.Repeat(func() error { return s.writer.writeBlocks(blocks, offset) }); err != nil {
 		return err
 	}
 	l.ring.append(encoded, len(blocks)-len(encoded))

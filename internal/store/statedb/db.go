@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessaly/registry/internal/admission/cpushare"
+	"github.com/tessaly/registry/internal/base/diskwait"
 	"github.com/tessaly/registry/internal/base/pacedfs"
 	"github.com/tessaly/registry/internal/store/storepb"
 )
@@ -37,7 +38,7 @@ var (
 // ErrShardNotFound reports that the database has no state for a shard.
 var ErrShardNotFound = errors.New("shard has no state")
 
-// Options configures a DB. Every field but ReserveBytes is required.
+// Options configures a DB. Every field but the last two is required.
 type Options struct {
 	Directory     string
 	FS            vfs.FS
@@ -46,6 +47,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// ReserveBytes is the free space below which the store refuses ordinary writes.
 	ReserveBytes int64
+	// WaitForSpace is called for each write that a full disk has refused. Without it, that write fails the database.
+	WaitForSpace diskwait.Func
 }
 
 // DB is safe for concurrent use, but the calls that change one shard must not overlap.
@@ -75,13 +78,13 @@ type DB struct {
 func Open(options Options) (*DB, error) { return openPebble(options, buildPebbleOptions(options)) }
 
 func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
-	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	db := &DB{pebbleOptions: pebbleOptions, fs: options.FS, directory: options.Directory, stagingDirectory: locateStagingDirectory(options)}
 	db.flushPacer = pacedfs.NewPacer(pebbleOptions.FS, options.MemTableBytes)
 	db.flushPacer.Observe(pebbleOptions.EventListener)
 	pebbleOptions.FS = db.flushPacer
 	db.watchFailures()
 	db.installBlobGuard()
-	db.space = installSpaceGuard(options, pebbleOptions)
+	db.space = installSpaceGuard(options, pebbleOptions, &db.unflushedBytes)
 	db.watchFlushes()
 	db.watchCompactions()
 	db.spans = newSpanPolicy(options.MemTableBytes)
@@ -97,6 +100,10 @@ func openPebble(options Options, pebbleOptions *pebble.Options) (*DB, error) {
 		return nil, errors.Join(fmt.Errorf("open state database: directory=%s: %w", options.Directory, err), db.pebble.Close())
 	}
 	return db, nil
+}
+
+func locateStagingDirectory(options Options) string {
+	return options.FS.PathJoin(options.Directory, "staging")
 }
 
 // checkFormatVersion verifies the version marker, and writes it if the database is new.

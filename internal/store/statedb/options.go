@@ -38,6 +38,9 @@ func selectSublevelCount(options Options) int {
 }
 
 func buildPebbleOptions(options Options) *pebble.Options {
+	if options.WaitForSpace != nil {
+		options.FS = waitingFS{FS: options.FS, wait: options.WaitForSpace, stagingDirectory: locateStagingDirectory(options)}
+	}
 	result := &pebble.Options{
 		FS:                          yieldfs.Wrap(options.FS),
 		Logger:                      pebbleLogger{options.Logger},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,12 +32,14 @@ const (
 
 var errCompactionDeferred = errors.New("compaction waits for disk space")
 
-// spaceGuard is a file system that keeps Pebble's compactions from filling the disk. Their output is optional, whereas a failed
-// flush or Raft log write stops the store, and all replicas reach the same compaction together.
+// spaceGuard is a file system that keeps Pebble's compactions from filling the disk. Their output is optional, whereas the store
+// waits for a flush or a write of the Raft log, and all replicas reach the same compaction together.
 type spaceGuard struct {
 	vfs.FS
 	directory    string
 	reserveBytes int64
+	// unflushedBytes of the free space belong to the flushes.
+	unflushedBytes *atomic.Int64
 
 	mutex sync.Mutex
 	// outputBytes estimates the output of each running compaction or blob rewrite, by Pebble's job ID.
@@ -50,8 +53,10 @@ type spaceGuard struct {
 	rewriteResumeTime  time.Time
 }
 
-func installSpaceGuard(options Options, pebbleOptions *pebble.Options) *spaceGuard {
-	guard := &spaceGuard{FS: pebbleOptions.FS, directory: options.Directory, reserveBytes: options.ReserveBytes, outputBytes: map[int]int64{}}
+func installSpaceGuard(options Options, pebbleOptions *pebble.Options, unflushedBytes *atomic.Int64) *spaceGuard {
+	guard := &spaceGuard{
+		FS: pebbleOptions.FS, directory: options.Directory, reserveBytes: options.ReserveBytes, unflushedBytes: unflushedBytes, outputBytes: map[int]int64{},
+	}
 	pebbleOptions.FS = guard
 	policy := pebbleOptions.Experimental.ValueSeparationPolicy()
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return guard.adjustPolicy(policy) }
@@ -87,6 +92,7 @@ func (g *spaceGuard) readDiskUsage() (freeBytes, usedBytes int64) {
 // free space passes on a low disk too, because a quorum may need its replica.
 func (g *spaceGuard) checkStagingSpace(stagedBytes int64) error {
 	requiredBytes := min(g.reserveBytes/2, maxOutputFileBytes, minStagingMarginBytes+stagedBytes)
+	requiredBytes += g.unflushedBytes.Load()
 	if freeBytes, _ := g.readDiskUsage(); freeBytes < requiredBytes {
 		return fmt.Errorf("the disk has free_bytes=%d, expected at least %d", freeBytes, requiredBytes)
 	}
@@ -163,7 +169,7 @@ func (g *spaceGuard) endJob(jobID int, err error) {
 // Create refuses the output of a compaction or blob rewrite that may not fit. Pebble then deletes its earlier outputs.
 func (g *spaceGuard) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionCategory || category == blobRewriteCategory {
-		if freeBytes, _ := g.readDiskUsage(); !g.admitOutput(category, freeBytes) {
+		if freeBytes, _ := g.readDiskUsage(); !g.admitOutput(category, freeBytes-g.unflushedBytes.Load()) {
 			time.Sleep(compactionRetryDelay)
 			return nil, fmt.Errorf("%w: free_bytes=%d", errCompactionDeferred, freeBytes)
 		}
