@@ -115,3 +115,21 @@ func TestRefusedBatchIsRepeatedSeldomAndStaysRejected(t *testing.T) {
 		require.InDelta(t, 4, len(cluster.getRequests()), 1)
 	})
 }
+
+// Like a gateway, the mock gives a step three quarters of the attempt's time.
+func TestAttemptTimeoutGrowsForABatchThatAGatewayEndsEarly(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *mockCluster) {
+		const stepDuration = 4 * time.Second
+		operations := buildLargeBatch()
+		cluster.setHandler(func(ctx context.Context, _ int, _ proto.Message) (proto.Message, error) {
+			deadline, _ := ctx.Deadline()
+			stepTimeout := time.Until(deadline) * 3 / 4
+			if time.Sleep(min(stepTimeout, stepDuration)); stepTimeout < stepDuration {
+				return nil, errUnavailable
+			}
+			return &tessalyv1.BatchWriteResponse{Results: slices.Repeat([]*tessalyv1.WriteResult{committed}, len(operations))}, nil
+		})
+		_, err := cluster.openClient(t, func(options *client.Options) { options.RequestTimeout = time.Minute }).WriteBatch(t.Context(), operations)
+		require.NoError(t, err)
+	})
+}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// firstAttemptTimeout bounds the wait for one responsive gateway while there are others. It exceeds
-	// the write stall after a node's failure, and doubles each time that it expires.
+	// the write stall after a node's failure, and doubles each time that an attempt has used most of it.
 	firstAttemptTimeout = 2 * time.Second
 	minRetryDelay       = 10 * time.Millisecond
 	maxRetryDelay       = 250 * time.Millisecond
@@ -120,7 +120,8 @@ func (c *Client) runWithPolicy(ctx context.Context, policy retryPolicy, send fun
 		if latest.Reason == ReasonUnavailable && !errors.Is(ctx.Err(), context.Canceled) {
 			g.avoidRequestsUntil.Store(int64(now + max(minAvoidance, failureAvoidance*(now-startTime))))
 		}
-		if now-startTime >= attemptTimeout {
+		// A gateway ends a step that is too long after three quarters of the timeout.
+		if now-startTime >= attemptTimeout*2/3 {
 			attemptTimeout *= 2
 		}
 		if latest.Reason == ReasonOverloaded && !policy.waitAfterRefusal(ctx, isRevocation) || !sleepWithJitter(ctx, retryDelay) {

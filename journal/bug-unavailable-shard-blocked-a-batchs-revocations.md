@@ -18,6 +18,8 @@ The same happened if the batch had a rotation that read the unavailable shard, f
 **Fix.** The resolution gets three quarters of the request's time, and resolves each shard's secrets separately. If it fails with `UNAVAILABLE`, the gateway validates and charges the request, and revokes every ID that it knows or finds by digest.
 The call still fails as a whole. No `imported_sha256` is acknowledged without every shard anyway, and a result without a row would have [another commit time](bug-secret-revocation-had-two-commit-times.md) in the repeat.
 
+If the resolution has used up its time, the reply waits for the request's deadline. The first version replied at once, and a client that [raises its timeout only after an expiry](bug-attempt-timeout-never-grew.md) would then never have completed a long batch of rotations with a revocation in it.
+
 Two kinds of revocation are left to the repeat. One that follows an issuance or rotation in its slot could change that operation's result. One of the caller's own token would prevent the repeat.
 
 The search by digest had a fault of its own. Once the pass of an unavailable shard had used up the time, the finished pass of each later shard was dropped with a probability of one half.

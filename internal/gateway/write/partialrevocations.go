@@ -27,12 +27,14 @@ func (c *writeCall) runResolution(step func() error) error {
 	if apierror.ReasonOf(err) != tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE || c.ctx.Err() != nil {
 		return err
 	}
+	hasTimedOut := stepContext.Err() != nil
 	// A request that may be rejected as a whole must have no effect. One that has been charged has passed these checks.
-	if !c.isCharged && (c.checkNativeTokenOrder() != nil || c.validateCopies() != nil) {
-		return err
-	}
-	if c.chargeRevocations() == nil {
+	if isValid := c.isCharged || c.checkNativeTokenOrder() == nil && c.validateCopies() == nil; isValid && c.chargeRevocations() == nil {
 		c.revokeAvailableTokens()
+	}
+	if hasTimedOut {
+		// The step may only be long, and the Go client of 61c3ceb4 raises the timeout of its attempts only after one has expired.
+		<-c.ctx.Done()
 	}
 	return err
 }

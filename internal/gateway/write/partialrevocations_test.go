@@ -85,6 +85,7 @@ func (o *shardOutage) writeBatch(t *testing.T, principal *nodepb.Principal, oper
 	defer cancel()
 	_, err := writer.buildRequest(principal, writer.stampWrite(0)).WriteBatch(ctx, &tessalyv1.BatchWriteRequest{Operations: operations})
 	require.Equal(t, tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, apierror.ReasonOf(err), "err=%v", err)
+	require.Error(t, ctx.Err(), "the reply precedes the timeout, so the caller would not raise that")
 	require.Zero(t, o.committedRequestCount, "a repeat would have another fingerprint")
 	for _, operation := range o.committed {
 		revokedIDs = append(revokedIDs, operation.GetRevokeToken().GetTokenId())
