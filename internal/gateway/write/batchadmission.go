@@ -14,8 +14,9 @@ const (
 	targetBatchLatency = 750 * time.Millisecond
 	// With maxBatchWait, an admitted batch still ends within the 2 s after which the Go client of 61c3ceb4 repeats it.
 	maxBatchWait = 750 * time.Millisecond
-	// A batch of revocations is limited from minRevocationBatchCost on.
-	minRevocationBatchCost = 256
+	// A batch of revocations is limited from minRevocationBatchCost on. A few revocations by SHA-256 have that cost, so one below
+	// minBulkRevocationCost has a limiter that no bulk work fills.
+	minRevocationBatchCost, minBulkRevocationCost = 256, 4096
 	// While a shard has answered nothing for longStallTicks, a batch of revocations counts only for stalledBatchAge. It may be waiting for
 	// that shard alone, and must not keep the other shards' tokens valid.
 	longStallTicks  = 2 * stallTicks
@@ -23,19 +24,23 @@ const (
 )
 
 // batchLimits has a limiter for each class, so that no flood of other batches delays one of revocations.
-type batchLimits struct{ revocations, writes batchlimit.Limiter }
+type batchLimits struct{ revocations, bulkRevocations, writes batchlimit.Limiter }
 
-func (l *batchLimits) selectLimiter(isRevocation bool) *batchlimit.Limiter {
-	if isRevocation {
+func (l *batchLimits) selectLimiter(isRevocation bool, cost int) *batchlimit.Limiter {
+	switch {
+	case !isRevocation:
+		return &l.writes
+	case cost < minBulkRevocationCost:
 		return &l.revocations
+	default:
+		return &l.bulkRevocations
 	}
-	return &l.writes
 }
 
 // admitBatch sets batchShare for a request whose shards evaluate operationCount operations. A refusal precedes every part of the request.
 func (s *writeSender) admitBatch(ctx context.Context, operationCount int) (err error) {
-	admission := &s.writer.admission
-	limiter, cost := admission.batches.selectLimiter(s.class == admission.Revocations), batchlimit.ComputeCost(operationCount, s.size)
+	admission, cost := &s.writer.admission, batchlimit.ComputeCost(operationCount, s.size)
+	limiter := admission.batches.selectLimiter(s.class == admission.Revocations, cost)
 	if early, found := ctx.Value(earlyTurnKey{}).(*earlyTurn); found {
 		if early.limiter == limiter && early.share.CorrectCost(cost) {
 			s.batchShare = early.share

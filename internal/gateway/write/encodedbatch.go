@@ -59,7 +59,7 @@ func (w *Writer) BeginBatch(
 		if operationCount == 0 || cost < batchlimit.MinCost {
 			return nil
 		}
-		turn.limiter = w.admission.batches.selectLimiter(isRevocation)
+		turn.limiter = w.admission.batches.selectLimiter(isRevocation, cost)
 		turn.share, err = w.waitForBatchTurn(ctx, turn.limiter, recognizePrincipal(ctx), cost)
 		connlimit.GetCharge(ctx).ReleaseOnClose(turn.share.Release)
 		return err

@@ -167,3 +167,26 @@ func TestEncodedBatchDoesNotWaitForTheBatchesOfAnotherPrincipal(t *testing.T) {
 		require.NoError(t, admitBatch("other"))
 	})
 }
+
+func TestFewRevocationsByDigestDoNotWaitForTheirPrincipalsLargeBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := buildRefusingWriter(nil)
+		defer writer.Close()
+		writer.Start(12)
+		admitBatch := func(operationCount int) error {
+			sender := &writeSender{Request: *writer.buildRequest(&nodepb.Principal{Name: "bulk"}, writer.stampWrite(0)), class: writer.admission.Revocations}
+			err := sender.admitBatch(t.Context(), writer.countShardOperations(slices.Repeat([]*tessalyv1.Operation{buildDigestRevocation("secret")}, operationCount)...))
+			t.Cleanup(sender.batchShare.Release)
+			return err
+		}
+		var err error
+		for err == nil {
+			err = admitBatch(2000)
+		}
+		admittedCount := 0
+		for ; admitBatch(minRevocationBatchCost-1) == nil; admittedCount++ {
+			require.Less(t, admittedCount, 100, "a flood of small batches is not limited")
+		}
+		require.Greater(t, admittedCount, 1)
+	})
+}

@@ -94,6 +94,7 @@ func NewWriter(options Options) *Writer {
 	w.revocations.writer = w
 	w.admission.promptRefusals = rate.NewLimiter(promptRefusalsPerSecond, promptRefusalsPerSecond)
 	w.admission.batches.revocations.TargetLatency, w.admission.batches.writes.TargetLatency = targetBatchLatency, targetBatchLatency
+	w.admission.batches.bulkRevocations.TargetLatency = targetBatchLatency
 	w.shards.Store(new([]*shard))
 	return w
 }
@@ -116,6 +117,7 @@ func (w *Writer) Tick() {
 	for _, ticked := range w.getShards() {
 		if ticked.backlog.tick(now); ticked.backlog.waiting.getUnansweredTickCount() >= longStallTicks {
 			w.admission.batches.revocations.ExpireShares(stalledBatchAge)
+			w.admission.batches.bulkRevocations.ExpireShares(stalledBatchAge)
 		}
 	}
 }
