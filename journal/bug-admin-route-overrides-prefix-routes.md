@@ -21,4 +21,4 @@ Envoy takes the first match, so its file marks the line for added routes. HAProx
 
 **Cost.** A broad nginx route with a requirement of its own, and any broad Traefik router, now applies to `/admin` too. In Traefik that already held for every rule of over 25 characters. The files and the docs say how to exclude `/admin`.
 
-**Tests.** `TestSubrouteOfAnyFormRequiresItsOwnScope` and `TestNginxRouteWithoutARequirementDoesNotOpenTheAdminPaths`, with nginx and Traefik. No Envoy binary was run.
+**Tests.** Those of [the later fix](bug-broad-route-opened-the-admin-paths.md), which removed most of that cost.

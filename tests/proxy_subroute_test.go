@@ -5,64 +5,125 @@ package tests
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
+	"github.com/tessaly/registry/internal/devtools/loopback/loopbacktest"
 )
 
-// startNginxWithRoutes adds a location for each key of requirements to the shipped file.
-func (c *testCluster) startNginxWithRoutes(requirements map[string]string) protocolCaller {
+// routeCluster has an agent, and a token for each combination of the scopes application:admin and database:admin.
+type routeCluster struct {
+	*testCluster
+	tokens       map[string]string
+	agentAddress string
+}
+
+func startRouteCluster(t *testing.T) routeCluster {
+	c := routeCluster{startCluster(t, devcluster.Options{ShardCount: 1}), map[string]string{}, loopbacktest.ReserveAddress(t)}
+	for name, scopes := range map[string][]string{
+		"neither": nil, "application": {"application:admin"}, "database": {"database:admin"}, "both": {"application:admin", "database:admin"},
+	} {
+		c.tokens[name] = c.createAccountWithToken(name, scopes...).Token
+	}
+	c.startAgent(c.agentAddress, "tessaly:check")
+	return c
+}
+
+// startNginxWithRoutes runs both shipped files with mapLines, and with a location for each key of requirements.
+func (c routeCluster) startNginxWithRoutes(mapLines string, requirements map[string]string) []protocolCaller {
 	address, application, routes := c.getNode("a1").HTTPAddress, startApplication(c.t), ""
 	for location, requirement := range requirements {
 		routes += fmt.Sprintf("location %s { set $tessaly_requirement %q; proxy_pass http://%s; }\n", location, requirement, application)
 	}
-	return c.runNginx("nginx/tessaly.conf", append(c.listCredentialReplacements(),
-		"/run/", c.t.TempDir()+"/", "10.0.1.1:7401", address, "10.0.2.1:7401", address, "10.0.3.1:7401", address,
-		"satisfy all;", routes+"satisfy all;",
-	)...)
-}
-
-// startTraefikWithRoutes adds routers that require database:admin to the shipped file.
-func (c *testCluster) startTraefikWithRoutes(rules ...string) protocolCaller {
-	address, routers := c.getNode("a1").HTTPAddress, "  routers:\n"
-	for index, rule := range rules {
-		routers += fmt.Sprintf("    route%d: {rule: '%s', middlewares: [tessaly-database], service: application}\n", index, rule)
+	additions := []string{"satisfy all;", routes + "satisfy all;", "~*^/admin ", mapLines + "~*^/admin "}
+	return []protocolCaller{
+		c.runNginx("nginx/tessaly.conf", slices.Concat(additions, c.listCredentialReplacements(),
+			[]string{"/run/", c.t.TempDir() + "/", "10.0.1.1:7401", address, "10.0.2.1:7401", address, "10.0.3.1:7401", address})...),
+		c.runNginx("nginx/tessaly-agent.conf", append(additions, shippedAgentAddress, c.agentAddress)...),
 	}
-	middleware := "    tessaly-database: {forwardAuth: {<<: *forward-auth, address: 'https://" + address + "/v1/auth?scope=database:admin'}}\n"
-	return c.runTraefik("traefik/tessaly.yaml", append(c.listCredentialReplacements(),
-		"10.0.1.1:7401", address, "  routers:\n", routers, "    remove-token:\n", middleware+"    remove-token:\n",
-	)...)
 }
 
-func TestSubrouteOfAnyFormRequiresItsOwnScope(t *testing.T) {
-	const requirement = "&scope=database:admin"
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	applicationToken := c.createAccountWithToken("application", "application:admin").Token
-	databaseToken := c.createAccountWithToken("database", "database:admin").Token
-	for name, user := range map[string]protocolCaller{
-		"nginx":   c.startNginxWithRoutes(map[string]string{"/admin/prefix": requirement, "= /admin/x": requirement, "~* ^/admin/db": requirement}),
-		"traefik": c.startTraefikWithRoutes("PathPrefix(`/admin/prefix`)", "Path(`/admin/x`)", "PathRegexp(`(?i)^/admin/db`)"),
-	} {
-		assertAdmitsOnly := func(admittedToken, deniedToken string, paths ...string) {
-			for _, path := range paths {
-				assert.Equal(t, http.StatusForbidden, user.sendRawTarget(path, deniedToken).statusCode, "proxy=%s path=%s", name, path)
-				assert.Equal(t, http.StatusOK, user.sendRawTarget(path, admittedToken).statusCode, "proxy=%s path=%s", name, path)
+// startTraefikWithRoutes runs both shipped files with a router for each key of middlewaresByRule. The middleware tessaly-database
+// requires database:admin.
+func (c routeCluster) startTraefikWithRoutes(middlewaresByRule map[string]string) []protocolCaller {
+	address, routers := c.getNode("a1").HTTPAddress, "  routers:\n"
+	for rule, middlewares := range middlewaresByRule {
+		routers += fmt.Sprintf("    route%d: {rule: '%s', middlewares: [%s], service: application}\n", len(routers), rule, middlewares)
+	}
+	listAdditions := func(baseURL string) []string {
+		middleware := "    tessaly-database: {forwardAuth: {<<: *forward-auth, address: '" + baseURL + "/v1/auth?scope=database:admin'}}\n"
+		return []string{"  routers:\n", routers, "    remove-token:\n", middleware + "    remove-token:\n"}
+	}
+	return []protocolCaller{
+		c.runTraefik("traefik/tessaly.yaml", slices.Concat(listAdditions("https://"+address), c.listCredentialReplacements(), []string{"10.0.1.1:7401", address})...),
+		c.runTraefik("traefik/tessaly-agent.yaml", append(listAdditions("http://"+c.agentAddress), shippedAgentAddress, c.agentAddress)...),
+	}
+}
+
+// assertAdmitsOnly expects 200 for the tokens of admittedNames, and refusalCode for the others.
+func (c routeCluster) assertAdmitsOnly(t assert.TestingT, users []protocolCaller, admittedNames []string, refusalCode int, paths ...string) {
+	for index, user := range users {
+		for _, path := range paths {
+			for name, secret := range c.tokens {
+				expected := refusalCode
+				if slices.Contains(admittedNames, name) {
+					expected = http.StatusOK
+				}
+				assert.Equal(t, expected, user.sendRawTarget(path, secret).statusCode, "proxy_index=%d path=%s token=%s", index, path, name)
 			}
 		}
-		assertAdmitsOnly(databaseToken, applicationToken, "/admin/prefix/a", "/admin/x", "/admin/db", "/Admin/DB/x")
-		assertAdmitsOnly(applicationToken, databaseToken, "/admin", "/admin/other", "/ADMIN/other")
 	}
 }
 
-func TestNginxRouteWithoutARequirementDoesNotOpenTheAdminPaths(t *testing.T) {
-	c := startCluster(t, devcluster.Options{ShardCount: 1})
-	secret := c.createAccountWithToken(ledgerAccount).Token
-	user := c.startNginxWithRoutes(map[string]string{`~ \.php$`: "", "/admin/status": "&"})
-	for path, expected := range map[string]int{
-		"/index.php": http.StatusOK, "/admin/index.php": http.StatusForbidden, "/Admin/index.php": http.StatusForbidden, "/admin/status": http.StatusOK,
-	} {
-		assert.Equal(t, expected, user.sendRawTarget(path, secret).statusCode, path)
+var (
+	allTokenNames         = []string{"neither", "application", "database", "both"}
+	applicationTokenNames = []string{"application", "both"}
+	databaseTokenNames    = []string{"database", "both"}
+)
+
+func TestNginxRouteAddsToTheRequirementOfThePath(t *testing.T) {
+	const requirement = "&scope=database:admin"
+	c := startRouteCluster(t)
+	users := c.startNginxWithRoutes(`~*^/admin/mapped "`+requirement+`"; ~*^/admin/status "";`, map[string]string{
+		"/admin/prefix": requirement, "= /admin/x": requirement, "~* ^/admin/db": requirement, `~ \.sql$`: requirement, `~ \.php$`: "", `~ \.png$`: "&",
+	})
+	c.assertAdmitsOnly(t, users, []string{"both"}, http.StatusForbidden, "/admin/prefix/a", "/admin/x", "/admin/db", "/Admin/DB/x", "/admin/a.sql", "/%61dmin/a.sql")
+	c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/admin", "/ADMIN/other", "/admin/a.php", "/Admin/a.php", "/admin/a.png")
+	c.assertAdmitsOnly(t, users, databaseTokenNames, http.StatusForbidden, "/a.sql", "/admin/mapped", "/Admin/Mapped/a.php")
+	c.assertAdmitsOnly(t, users, allTokenNames, 0, "/a.php", "/a.png", "/admin/status")
+}
+
+func TestTraefikRouterBelowAdminRequiresItsOwnScope(t *testing.T) {
+	c := startRouteCluster(t)
+	users := c.startTraefikWithRoutes(map[string]string{
+		"PathPrefix(`/admin/prefix`)": "tessaly-database", "Path(`/admin/x`)": "tessaly-database", "PathRegexp(`(?i)^/admin/db`)": "tessaly-database, remove-admin-token",
+		"Host(`host`) && !PathRegexp(`(?i)^/admin`)": "tessaly, remove-token",
+	})
+	c.assertAdmitsOnly(t, users, databaseTokenNames, http.StatusForbidden, "/admin/prefix/a", "/admin/x", "/admin/db", "/Admin/DB/x")
+	c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/admin", "/admin/other", "/ADMIN/other")
+	c.assertAdmitsOnly(t, users, allTokenNames, 0, "/orders", "/orders/admin", "/orders?next=http://host/admin")
+}
+
+func TestBroadTraefikRouterDoesNotOpenTheAdminPaths(t *testing.T) {
+	c := startRouteCluster(t)
+	users := c.startTraefikWithRoutes(map[string]string{
+		"Host(`host`)": "tessaly", "PathRegexp(`\\.sql$`)": "tessaly-database, remove-token", "PathRegexp(`\\.bak$`)": "tessaly-database",
+	})
+	c.assertAdmitsOnly(t, users, allTokenNames, 0, "/orders")
+	c.assertAdmitsOnly(t, users, databaseTokenNames, http.StatusForbidden, "/a.sql")
+	c.assertAdmitsOnly(t, users, nil, http.StatusFound, "/admin", "/ADMIN/x?a=b", "/%61dmin", "/%41dmin/x", "/orders/../admin", "/orders/%2e%2e/admin", "//admin",
+		"http://host/admin", "http://host:80/admin", "http://user@host/admin", "ftp://host/admin")
+	for _, user := range users {
+		refusal := user.sendRawTarget("/admin/a.sql", c.tokens["database"])
+		assert.Equal(t, http.StatusFound, refusal.statusCode)
+		assert.Equal(t, http.StatusBadRequest, user.sendRawTarget(refusal.header.Get("Location"), c.tokens["database"]).statusCode)
 	}
+	// This router has none of the shipped middlewares.
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		assert.NotEqual(t, http.StatusOK, users[0].sendRawTarget("/admin/a.bak", c.tokens["database"]).statusCode)
+	})
 }

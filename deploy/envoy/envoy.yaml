@@ -32,7 +32,7 @@ static_resources:
                         - match: {safe_regex: {regex: '(?i)/adm%c4%b[01]n.*'}}
                           direct_response: {status: 400}
 
-                        # Add your routes here, longer paths first. Envoy takes the first match, and the two below match every path.
+                        # Envoy takes the first match. Add only the routes below /admin here, longer paths first.
 
                         # Many applications ignore letter case.
                         - match: {prefix: /admin, case_sensitive: false}
@@ -42,6 +42,9 @@ static_resources:
                               "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthzPerRoute
                               # The keys are scope, with spaces between several, and audience.
                               check_settings: {context_extensions: {scope: "application:admin"}}
+
+                        # Add all other routes here, where none can replace the requirement for /admin.
+
                         - {match: {prefix: /}, route: {cluster: application}}
                 http_filters:
                   - name: envoy.filters.http.ext_authz

@@ -1,8 +1,8 @@
 # Lets a request reach the application only with a valid token.
 http:
   routers:
-    # These two have the lowest priorities, so every router that you add takes precedence. One that also matches
-    # /admin without being meant for it, such as a Host rule, needs "&& !PathRegexp(`(?i)^/admin`)".
+    # These two have the lowest priorities, so every router that you add takes precedence. With the middleware tessaly or remove-token
+    # it refuses /admin, so a Host rule needs "&& !PathRegexp(`(?i)^/admin`)". A router below /admin uses remove-admin-token.
     application:
       rule: PathPrefix(`/`)
       priority: 1
@@ -12,7 +12,7 @@ http:
       # Many applications ignore letter case.
       rule: PathRegexp(`(?i)^/admin`)
       priority: 2
-      middlewares: [tessaly-admin, remove-token]
+      middlewares: [tessaly-admin, remove-admin-token]
       service: application
     # The application must not read the path as another route than Traefik does. So these are refused: an encoded slash, a backslash,
     # a control character, a character that is encoded twice, and a segment that is empty, "." or "..", also before a ";" or a space.
@@ -25,6 +25,8 @@ http:
 
   middlewares:
     tessaly:
+      chain: {middlewares: [check-token, refuse-admin-path]}
+    check-token:
       forwardAuth: &forward-auth
         # ForwardAuth has one address and does not retry. For failover, name the listener of ../haproxy/haproxy.cfg.
         # Never add trust_send_time: Traefik cannot set the send time, so it would be the end user's.
@@ -47,7 +49,14 @@ http:
       ipAllowList:
         sourceRange: [0.0.0.0/32]
         rejectStatusCode: 400
+    # A redirect is the only refusal that a middleware can base on the path. The router ambiguous-path refuses its target.
+    refuse-admin-path:
+      redirectRegex:
+        regex: '(?i)^(https?://[^/]*)/admin.*'
+        replacement: '${1}/;the-matching-router-must-exclude-admin-paths'
     remove-token:
+      chain: {middlewares: [refuse-admin-path, remove-admin-token]}
+    remove-admin-token:
       headers:
         customRequestHeaders:
           Authorization: ""
