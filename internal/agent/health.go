@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -64,8 +63,10 @@ func (s *healthService) probeService(ctx context.Context, service string) health
 }
 
 func (s *healthService) checkReady(ctx context.Context) error {
-	if s.renewer != nil && !s.renewer.HasWritten() {
-		return errors.New("the token file has not been written yet")
+	if s.renewer != nil {
+		if err := s.renewer.CheckReady(ctx); err != nil {
+			return err
+		}
 	}
 	return s.checks.probe(ctx)
 }

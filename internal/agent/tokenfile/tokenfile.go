@@ -3,6 +3,7 @@ package tokenfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -46,9 +47,15 @@ type Renewer struct {
 	exchange   func(ctx context.Context, assertion string) (secret string, lifetime time.Duration, err error)
 
 	secret string
-	// renewTime has no monotonic reading, because that clock stops while a machine is suspended.
-	renewTime  time.Time
-	hasWritten atomic.Bool
+	// renewTime and expireTime have no monotonic reading, because that clock stops while a machine is suspended.
+	renewTime, expireTime time.Time
+	// written is nil until the file has had a token from this process.
+	written atomic.Pointer[writtenToken]
+}
+
+type writtenToken struct {
+	secret     string
+	expireTime time.Time
 }
 
 // New returns a Renewer that uses the gateways of registryClient.
@@ -90,8 +97,19 @@ func readAssertion(path string) (string, error) {
 	return fields[0], nil
 }
 
-// HasWritten reports whether the file has had a token from this process.
-func (r *Renewer) HasWritten() bool { return r.hasWritten.Load() }
+// CheckReady fails unless this process has written a token that has not expired, and that no gateway reports as invalid.
+func (r *Renewer) CheckReady(ctx context.Context) error {
+	written := r.written.Load()
+	switch {
+	case written == nil:
+		return errors.New("the token file has not been written yet")
+	case !time.Now().Before(written.expireTime):
+		return fmt.Errorf("the token in token_file=%s has expired; the agent's log says why it was not renewed", r.options.TokenFile)
+	case r.isInvalid(ctx, written.secret, time.Now().Add(checkInterval)):
+		return fmt.Errorf("the token in token_file=%s is invalid, and has not been replaced yet", r.options.TokenFile)
+	}
+	return nil
+}
 
 // Run maintains the file until ctx ends. The file keeps its token after a failure, and afterwards.
 func (r *Renewer) Run(ctx context.Context) {
@@ -112,7 +130,7 @@ func (r *Renewer) Run(ctx context.Context) {
 
 // refreshFile never revokes the previous token, which requests in progress may still carry.
 func (r *Renewer) refreshFile(ctx context.Context) error {
-	if !time.Now().Before(r.renewTime) || r.isInvalid(ctx) {
+	if !time.Now().Before(r.renewTime) || r.isInvalid(ctx, r.secret, r.renewTime) {
 		assertion, err := readAssertion(r.options.IdentityFile)
 		if err != nil {
 			return err
@@ -122,7 +140,7 @@ func (r *Renewer) refreshFile(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.secret, r.renewTime = secret, start.Add(addJitter(lifetime/2))
+		r.secret, r.renewTime, r.expireTime = secret, start.Add(addJitter(lifetime/2)), start.Add(lifetime)
 	}
 	if content, _ := os.ReadFile(r.options.TokenFile); string(content) == r.secret { // An unreadable file is replaced.
 		return nil
@@ -130,16 +148,16 @@ func (r *Renewer) refreshFile(ctx context.Context) error {
 	if err := atomicfile.Write(r.options.TokenFile, []byte(r.secret), fileMode); err != nil {
 		return err
 	}
-	r.hasWritten.Store(true)
+	r.written.Store(&writtenToken{r.secret, r.expireTime})
 	r.logger.Info("wrote the token file", "token_file", r.options.TokenFile, "renew_time", r.renewTime)
 	return nil
 }
 
-// isInvalid is false without an answer, and if the agent's credential may not check the token's account.
-func (r *Renewer) isInvalid(ctx context.Context) bool {
-	ctx, cancel := context.WithDeadline(ctx, r.renewTime)
+// isInvalid is false without an answer before deadline, and if the agent's credential may not check the token's account.
+func (r *Renewer) isInvalid(ctx context.Context, secret string, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	result, err := r.checkToken(ctx, r.secret)
+	result, err := r.checkToken(ctx, secret)
 	return err == nil && !result.Valid && result.Reason != client.InvalidOutsideCallerPrefix
 }
 

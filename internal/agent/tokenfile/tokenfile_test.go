@@ -23,6 +23,7 @@ const testLifetime = time.Minute
 type fakeRegistry struct {
 	t             *testing.T
 	options       Options
+	renewer       *Renewer
 	isDown        atomic.Bool
 	invalidReason atomic.Int32
 	exchangeCount atomic.Int32
@@ -36,8 +37,8 @@ func writeOptions(t *testing.T, identity string) Options {
 
 func startRenewer(t *testing.T) *fakeRegistry {
 	f := &fakeRegistry{t: t, options: writeOptions(t, "\ufeffa.b.c\r\n\r\n")}
-	renewer := &Renewer{options: f.options, logger: slog.New(slog.DiscardHandler), checkToken: f.checkToken, exchange: f.exchangeAssertion}
-	go renewer.Run(t.Context())
+	f.renewer = &Renewer{options: f.options, logger: slog.New(slog.DiscardHandler), checkToken: f.checkToken, exchange: f.exchangeAssertion}
+	go f.renewer.Run(t.Context())
 	return f
 }
 
@@ -107,6 +108,26 @@ func TestOutageKeepsTheTokenAndBacksOff(t *testing.T) {
 		f.isDown.Store(false)
 		_, remaining = f.readTokenAfter(maxRetryDelay)
 		require.GreaterOrEqual(t, remaining, testLifetime-maxRetryDelay)
+	})
+}
+
+func TestOnlyAUsableTokenIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRenewer(t)
+		f.readTokenAfter(0)
+		f.invalidReason.Store(int32(client.InvalidRevoked))
+		require.ErrorContains(t, f.renewer.CheckReady(t.Context()), "is invalid")
+		f.invalidReason.Store(int32(client.InvalidOutsideCallerPrefix))
+		require.NoError(t, f.renewer.CheckReady(t.Context()))
+
+		f.isDown.Store(true)
+		f.readTokenAfter(testLifetime - time.Second)
+		require.NoError(t, f.renewer.CheckReady(t.Context()))
+		f.readTokenAfter(time.Second)
+		require.ErrorContains(t, f.renewer.CheckReady(t.Context()), "has expired")
+		f.isDown.Store(false)
+		f.readTokenAfter(maxRetryDelay)
+		require.NoError(t, f.renewer.CheckReady(t.Context()))
 	})
 }
 
