@@ -20,5 +20,5 @@ still starts a look-up, so a changed record takes effect at once. The previous a
 That cannot admit a wrong peer, because TLS verifies the identity. The connect timeouts of nodes and clients stayed as they were.
 The vault's commands do not retry, so theirs includes the look-up.
 
-On real processes with a nameserver that publishes a dropped address first, a rolling restart now ends healthy. The silent nameserver is
-tested with a mock resolver only. A new process still needs the resolver's 5 s once, which exceeds the default timeout of `token check`.
+On real processes with a nameserver that publishes a dropped address first, a rolling restart now ends healthy. A new process
+[asks every nameserver](bug-silent-nameserver-fails-a-first-check.md) once its first look-up is slow.

@@ -16,7 +16,7 @@ import (
 // attemptDelay separates the attempts at a name's addresses, so that a reachable one usually gets the only connection.
 const attemptDelay = 20 * time.Millisecond
 
-var sharedDialer = dialer{names: newNameCache(net.DefaultResolver.LookupHost), connect: new(net.Dialer).DialContext}
+var sharedDialer = dialer{names: newNameCache(lookupSystemHost), connect: new(net.Dialer).DialContext}
 
 type dialer struct {
 	names   *nameCache

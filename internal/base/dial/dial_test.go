@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,7 +24,7 @@ func (mockConnection) Close() error { return nil }
 // newMockDialer returns a dialer that opens no socket. Its "IP addresses" name their behavior.
 func newMockDialer(lookupHost func() ([]string, error)) dialer {
 	return dialer{
-		names: newNameCache(func(context.Context, string) ([]string, error) { return lookupHost() }),
+		names: newNameCache(func(context.Context, string, func(string) bool) ([]string, error) { return lookupHost() }),
 		connect: func(ctx context.Context, _, address string) (net.Conn, error) {
 			switch address {
 			case "silent:1":
@@ -78,6 +79,31 @@ func TestSlowLookupOutlastsAnAttempt(t *testing.T) {
 		require.Equal(t, slowLookupDelay, time.Since(startTime))
 		time.Sleep(lookupTimeout)
 	})
+}
+
+func TestFirstLookupPassesOverSilentNameservers(t *testing.T) {
+	for _, nameservers := range [][]string{{"silent", "answering"}, {"silent", "silent too", "answering"}, {"silent", "failing", "answering"}} {
+		synctest.Test(t, func(t *testing.T) {
+			tested := newMockDialer(nil)
+			tested.names = newNameCache(func(_ context.Context, _ string, isSelected func(string) bool) ([]string, error) {
+				for _, nameserver := range nameservers {
+					switch {
+					case isSelected != nil && !isSelected(nameserver):
+					case nameserver == "answering":
+						return []string{"first"}, nil
+					case nameserver != "failing":
+						time.Sleep(5 * time.Second)
+					}
+				}
+				return nil, &net.DNSError{IsNotFound: true}
+			})
+			startTime := time.Now()
+			_, err := connectOnce(tested)
+			assert.NoError(t, err, "nameservers=%q", nameservers)
+			assert.Equal(t, slowLookupDelay, time.Since(startTime))
+			time.Sleep(lookupTimeout)
+		})
+	}
 }
 
 func TestOnlyAFailedLookupUsesThePreviousAddresses(t *testing.T) {
