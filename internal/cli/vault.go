@@ -81,6 +81,7 @@ stderr, as JSON lines with --json. On SIGINT or SIGTERM the node seals its open 
 			}
 			configuration.AcceptsLostManifests = acceptsLostManifests
 			defer memory.TuneHeap(vault.HeapHeadroomBytes)()
+			defer context.AfterFunc(command.Context(), func() { logger.Info("stopping") })()
 			err = vault.Serve(command.Context(), configuration, new(clock.Clock), logger)
 			if err != nil || !app.jsonOutput {
 				return withExitCode(exitFailure, err)

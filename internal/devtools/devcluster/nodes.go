@@ -17,11 +17,17 @@ import (
 // logTailBytes is how much of a log file an error message includes.
 const logTailBytes = 4 << 10
 
-// StartNode starts a stopped node and returns without waiting for it. It does nothing to a running one.
+// StartNode starts a stopped node and returns without waiting for it. It does nothing to a running one, but waits for one that is exiting.
 func (c *Cluster) StartNode(name string) error {
 	return c.updateNode(name, func(manifest *Manifest, node *Node) error {
 		if err := c.requireUp(manifest); err != nil {
 			return err
+		}
+		if node.PID != 0 {
+			if hasExited, err := waitIfExiting(c.getNodeDirectory(name), node.PID); !hasExited {
+				return err
+			}
+			node.PID, node.Paused = 0, false
 		}
 		return c.startNode(manifest, node)
 	})

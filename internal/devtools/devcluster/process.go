@@ -14,7 +14,7 @@ import (
 const (
 	// processLockName is a file in a process's directory. The process inherits an exclusive lock on
 	// it, which the kernel releases at exit. A recorded PID is signalled only while that lock is held,
-	// so a PID that another program has reused is never signalled.
+	// so a PID that another program has reused is never signalled. It holds the offset of the process's output in the log.
 	processLockName = "process.lock"
 	logFileName     = "output.log"
 
@@ -77,6 +77,9 @@ func (c *Cluster) startProcess(command *exec.Cmd, directory string) (int, error)
 		return 0, err
 	}
 	defer log.Close()
+	if err := recordLogOffset(lock, log); err != nil {
+		return 0, err
+	}
 
 	command.Dir = directory
 	command.Stderr = log
