@@ -43,7 +43,7 @@ tls.key_file = "${TESSALY_NAME}/tls.key"
 tls.ca_file = "${TESSALY_NAME}/ca.crt"
 tls.deny_list_file = "deny-list.txt"
 {{- if eq .component "edge" }}
-seeds = ["{{ $domain }}:7402"]
+seeds = ["{{ .root.Release.Name }}-stores.{{ .root.Release.Namespace }}.svc.{{ .root.Values.clusterDomain }}:7402"]
 {{- end }}
 {{- if and (eq .component "store") .root.Values.vaultCAConfigMap }}
 tls.vault_ca_file = "vault-ca.crt"
