@@ -150,5 +150,5 @@ func TestAuditorReadsEventsAndChangesNothing(t *testing.T) {
 		}
 	}
 	slices.Sort(allowed)
-	require.Equal(t, []string{"FindPrincipalAccounts", "GetEventHorizon", "GetKeyHistory", "GetStatus", "GetTimeline", "ListEvents"}, allowed)
+	require.Equal(t, []string{"FindEarlierWrites", "FindPrincipalAccounts", "GetEventHorizon", "GetKeyHistory", "GetStatus", "GetTimeline", "ListEvents"}, allowed)
 }

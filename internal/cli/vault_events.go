@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
+	"github.com/tessaly/registry/internal/core/token"
 	"github.com/tessaly/registry/internal/operator/eventfeed"
 	"github.com/tessaly/registry/internal/vault/restore"
 )
@@ -182,8 +183,8 @@ func newEventLine(item eventfeed.Item, accounts *principalAccounts) eventLine {
 	if event.GetChange() != vaultv1.Change_CHANGE_UNSPECIFIED {
 		line.Change = formatEnum(event.GetChange(), "CHANGE_")
 	}
-	if event.GetChange() == vaultv1.Change_CHANGE_CREATED && event.GetTokenId() != "" {
-		line.ExpireTime = getExpireTime(event.GetTokenId())
+	if id, err := token.ParseID(event.GetTokenId()); event.GetChange() == vaultv1.Change_CHANGE_CREATED && err == nil && id.Expiry() != token.NoExpiry {
+		line.ExpireTime = timestamp(id.Expiry().Time())
 	}
 	return line
 }

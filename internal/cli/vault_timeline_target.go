@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
@@ -23,7 +25,10 @@ const (
 	maxRestoredRecords  = 100_000
 )
 
-var errUnlistedRestore = errors.New("the restore has a gap, or too many records to list")
+var (
+	errUnlistedRestore  = errors.New("the restore has a gap, or too many records to list")
+	errOperatorRequired = errors.New("a restore has run since then, and only a vault operator can find out what it has undone")
+)
 
 // findTargetBeforeUndoneWrites returns the latest time, up to the suggestion's, whose restore brings back no write that another has
 // undone. A plan is costly, so it covers only what the later restores to an earlier time have written.
@@ -40,7 +45,9 @@ func (app *application) findTargetBeforeUndoneWrites(ctx context.Context, vault 
 			if reinstated := newReinstatedWritesOutput(result.value); reinstated != nil && time.Time(reinstated.UndoTime).Before(target) {
 				target = time.Time(reinstated.UndoTime)
 			}
-			err = result.err
+			if err = result.err; status.Code(err) == codes.PermissionDenied {
+				err = errOperatorRequired
+			}
 		}
 		if err != nil || target.Equal(suggestion.TargetTime) {
 			return target, err

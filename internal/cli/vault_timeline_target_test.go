@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -21,8 +23,9 @@ type mockRestoredCopy struct {
 	vaultv1.UnimplementedAuditServiceServer
 	vaultv1.UnimplementedEventServiceServer
 	vaultv1.UnimplementedRestoreServiceServer
-	job   *tessalyv1.RestoreSpecification
-	plans chan *vaultv1.PlanRestoreRequest
+	job     *tessalyv1.RestoreSpecification
+	plans   chan *vaultv1.PlanRestoreRequest
+	planErr error
 }
 
 func (*mockRestoredCopy) GetTimeline(context.Context, *vaultv1.GetTimelineRequest) (*vaultv1.Timeline, error) {
@@ -43,12 +46,12 @@ func (*mockRestoredCopy) ListEvents(_ context.Context, request *vaultv1.ListEven
 
 func (m *mockRestoredCopy) PlanRestore(_ context.Context, request *vaultv1.PlanRestoreRequest) (*vaultv1.RestorePlan, error) {
 	m.plans <- request
-	return new(vaultv1.RestorePlan), nil
+	return new(vaultv1.RestorePlan), m.planErr
 }
 
 // listTimelinePlans returns the plans for a suggestion of second 100, after a restore of the prefix app/ to jobSecond.
-func listTimelinePlans(t *testing.T, jobSecond int64) (plans []*vaultv1.PlanRestoreRequest) {
-	service := &mockRestoredCopy{plans: make(chan *vaultv1.PlanRestoreRequest, 10), job: &tessalyv1.RestoreSpecification{
+func listTimelinePlans(t *testing.T, jobSecond int64, planErr, expectedErr error) (plans []*vaultv1.PlanRestoreRequest) {
+	service := &mockRestoredCopy{planErr: planErr, plans: make(chan *vaultv1.PlanRestoreRequest, 10), job: &tessalyv1.RestoreSpecification{
 		Range: &tessalyv1.KeyRange{Prefix: "app/"}, TargetTime: timestamppb.New(time.Unix(jobSecond, 0)),
 	}}
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -64,16 +67,20 @@ func listTimelinePlans(t *testing.T, jobSecond int64) (plans []*vaultv1.PlanRest
 	defer func() { _ = connection.Close() }()
 	vault := &vaultClient{copies: []*vaultCopy{{name: "a", connections: []*grpc.ClientConn{connection}}}}
 	_, err = (&application{timeout: time.Minute}).findTargetBeforeUndoneWrites(t.Context(), vault, client.Restore{TargetTime: time.Unix(100, 0), ChangedBy: "client:loader"})
-	require.NoError(t, err)
+	require.Equal(t, expectedErr, err)
 	for len(service.plans) > 0 {
 		plans = append(plans, <-service.plans)
 	}
 	return plans
 }
 
+func TestTimelineSaysThatAnAuditorCannotPlan(t *testing.T) {
+	listTimelinePlans(t, 50, status.Error(codes.PermissionDenied, "may not call"), errOperatorRequired)
+}
+
 func TestTimelinePlansOnlyWhatARestoreCanHaveUndone(t *testing.T) {
-	require.Empty(t, listTimelinePlans(t, 150))
-	plans := listTimelinePlans(t, 50)
+	require.Empty(t, listTimelinePlans(t, 150, nil, nil))
+	plans := listTimelinePlans(t, 50, nil, nil)
 	require.Len(t, plans, 1)
 	require.Equal(t, "app/", plans[0].GetSpecification().GetRange().GetPrefix())
 	require.Equal(t, []string{"app/restored"}, plans[0].GetAccounts())

@@ -83,7 +83,7 @@ func newGRPCServer(credentials *pki.Credentials) *grpc.Server {
 var auditorMethods = []string{
 	vaultv1.VaultService_GetStatus_FullMethodName, vaultv1.AuditService_GetTimeline_FullMethodName, vaultv1.AuditService_GetKeyHistory_FullMethodName,
 	vaultv1.EventService_GetEventHorizon_FullMethodName, vaultv1.EventService_ListEvents_FullMethodName,
-	vaultv1.EventService_FindPrincipalAccounts_FullMethodName,
+	vaultv1.EventService_FindPrincipalAccounts_FullMethodName, vaultv1.RestoreService_FindEarlierWrites_FullMethodName,
 }
 
 // authorizeCall opens the operator API to vault operators and to the nodes of this copy, which forward their
