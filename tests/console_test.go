@@ -95,7 +95,7 @@ func TestConsoleRevokesThePrincipalThatItNames(t *testing.T) {
 	c.commitWrite(client.CreateAccount{Name: "pay/deleted"})
 	kept, early := writeAsTeam(client.IssueToken{Account: "pay/api"}), writeAsThief(client.IssueToken{Account: "pay/api"})
 	writeAsThief(client.DeleteAccount{Name: "pay/deleted"})
-	late := writeAsThief(client.IssueToken{Account: "pay/api"})
+	late := writeAsThief(client.IssueToken{Account: "pay/api", ClientSecret: true})
 	c.waitForArchive(late.CommitTime)
 
 	c.runBrowserScenario("console_revocation.mjs", map[string]func(){

@@ -21,6 +21,7 @@ const statusPollInterval = 500 * time.Millisecond
 // clusterStatusOutput is the JSON form of a ClusterStatus. Unlike protojson it prints integers as numbers.
 type clusterStatusOutput struct {
 	ClusterID       string                `json:"cluster_id"`
+	ReportedBy      string                `json:"reported_by,omitempty"`
 	TopologyVersion uint64                `json:"topology_version"`
 	Healthy         bool                  `json:"healthy"`
 	VotersPerZone   uint32                `json:"voters_per_zone"`
@@ -144,7 +145,7 @@ func (app *application) pollClusterStatus(ctx context.Context, describeRemaining
 func newClusterStatusOutput(status *tessalyv1.ClusterStatus) *clusterStatusOutput {
 	result := &clusterStatusOutput{
 		ClusterID: status.ClusterId, TopologyVersion: status.TopologyVersion, Healthy: status.Metadata.GetLeader() != "", Shards: []groupOutput{},
-		VotersPerZone: status.VotersPerZone, FaultTolerance: newFaultToleranceOutput(status.FaultTolerance),
+		ReportedBy: status.ReportedBy, VotersPerZone: status.VotersPerZone, FaultTolerance: newFaultToleranceOutput(status.FaultTolerance),
 	}
 	for _, node := range status.Nodes {
 		result.Nodes = append(result.Nodes, newNodeStatusOutput(node))
@@ -208,7 +209,7 @@ func (s *clusterStatusOutput) printText(output io.Writer) {
 	} else if !s.Healthy {
 		state = "degraded"
 	}
-	fields := []field{{"cluster", s.ClusterID}, {"state", state}}
+	fields := []field{{"cluster", s.ClusterID}, {"state", state}, {"reporter", s.ReportedBy}}
 	if s.FaultTolerance != nil {
 		fields = append(fields, field{"voters", fmt.Sprint(s.VotersPerZone, " per zone")}, field{"survives", s.FaultTolerance.String()})
 	}

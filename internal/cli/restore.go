@@ -273,7 +273,7 @@ func newRestoreStatusCommand(app *application) *cobra.Command {
 		Use:   "status [JOB]",
 		Short: "Show a restore job, or list the open ones",
 		Long: `Show a job's state and report, with either profile. The vault operator's adds who approved the job and why it
-is stalled, if it is. Without JOB, list the open jobs, which needs the live operator's profile.`,
+is stalled, if it is. Without JOB, list the open jobs.`,
 		Example: `  tessaly restore status
   tessaly restore status restore-5k2hx7qbm3wz4d6a --wait`,
 		Args: cobra.MatchAll(cobra.MaximumNArgs(1), validateJobArgument),
@@ -283,7 +283,7 @@ is stalled, if it is. Without JOB, list the open jobs, which needs the live oper
 			} else if waits {
 				return newUsageError("--wait requires JOB")
 			}
-			return app.runRestoreSession(liveAuthority, func(s *restoreSession) error { return s.listRestores(command.Context()) })
+			return app.runRestoreSession(eitherAuthority, func(s *restoreSession) error { return s.listRestores(command.Context()) })
 		},
 	}
 	registerWaitFlag(command, &waits)
@@ -311,7 +311,7 @@ func (s *restoreSession) reportRestore(ctx context.Context, jobID string, waits 
 }
 
 func (s *restoreSession) listRestores(ctx context.Context) error {
-	jobs, err := s.live.ListRestores(ctx)
+	jobs, err := s.findOpenRestores(ctx)
 	if err != nil {
 		return err
 	}

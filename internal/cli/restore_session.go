@@ -116,6 +116,17 @@ func (s *restoreSession) getRestore(ctx context.Context, jobID string) (*client.
 	return s.callAnyCopy(ctx, vaultv1.RestoreServiceClient.GetRestore, jobID)
 }
 
+func (s *restoreSession) findOpenRestores(ctx context.Context) ([]*client.RestoreStatus, error) {
+	if s.live != nil {
+		return s.live.ListRestores(ctx)
+	}
+	list, err := callFirstCopy(ctx, s.vault, s.app.timeout, bindRestoreMethod(vaultv1.RestoreServiceClient.ListRestores, new(tessalyv1.ListRestoresRequest)))
+	if status.Code(err) == codes.Unimplemented {
+		err = errors.New("the vault runs an earlier release, so listing the open jobs needs the live operator's profile")
+	}
+	return list.GetRestores(), err
+}
+
 func (s *restoreSession) cancelRestore(ctx context.Context, jobID string) (*client.RestoreStatus, error) {
 	if s.live != nil {
 		return s.live.CancelRestore(ctx, jobID)

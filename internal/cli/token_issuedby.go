@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	vaultv1 "github.com/tessaly/registry/api/tessaly/vault/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -19,6 +21,8 @@ const (
 	revocationsPerBatch = 1000
 	// maxIssuerPasses bounds the searches for tokens that were issued during the previous pass.
 	maxIssuerPasses = 10
+	// A dry run reads the records of its first tokens. Reading all of 100,000 took seven times as long as listing them.
+	maxTokenReads, maxParallelTokenReads = 1000, 64
 )
 
 type issuerFlags struct {
@@ -49,6 +53,9 @@ type issuedTokenOutput struct {
 	IssueTime       timestamp `json:"issue_time"`
 	IssuedBy        string    `json:"issued_by"`
 	ReplacedTokenID string    `json:"replaced_token_id,omitempty"`
+	// Only a dry run reads Kind and State. State is "absent" without a record, and empty if that was not read.
+	Kind  string `json:"kind,omitempty"`
+	State string `json:"state,omitempty"`
 }
 
 // issuerRevocation is one run of token revoke --issued-by.
@@ -87,7 +94,10 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 		} else if err := r.reportEmptyResult(ctx); err != nil {
 			return err
 		}
-		r.describePrincipal(ctx)
+		if flags.isDryRun {
+			r.describePrincipal(ctx)
+			r.describeTokens(ctx)
+		}
 		if err := app.printResult(r.output, r.output.printText); err != nil || len(r.output.Gaps) == 0 {
 			return err
 		}
@@ -97,9 +107,6 @@ func runIssuerRevocation(ctx context.Context, app *application, flags *issuerFla
 
 // describePrincipal adds to a dry run what shows whether the operator has selected the intended principal and time.
 func (r *issuerRevocation) describePrincipal(ctx context.Context) {
-	if !r.flags.isDryRun {
-		return
-	}
 	accounts := newPrincipalAccounts(r.vault, r.app.timeout)
 	accounts.load(ctx, []string{r.flags.principal})
 	r.output.PrincipalAccount = accounts.get(r.flags.principal)
@@ -113,6 +120,29 @@ func (r *issuerRevocation) describePrincipal(ctx context.Context) {
 		})
 	}
 	r.output.EarlierWrites = newEarlierWritesOutput(found, err)
+}
+
+// describeTokens adds the kinds and states of the live records. It stops at the first failure, which does not prevent a revocation.
+func (r *issuerRevocation) describeTokens(ctx context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelTokenReads)
+	for index := 0; index < min(len(r.output.Tokens), maxTokenReads) && ctx.Err() == nil; index++ {
+		issued := &r.output.Tokens[index]
+		group.Go(func() error {
+			record, err := r.live.GetToken(ctx, issued.TokenID)
+			if client.ReasonOf(err) == client.ReasonNotFound {
+				issued.State = "absent"
+			} else if err != nil {
+				return err
+			} else {
+				issued.Kind, issued.State = newTokenOutput(record).formatKind(), formatState(record.State)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		r.app.printProgress("Warning: the kind and state of some tokens are unknown: %v", err)
+	}
 }
 
 // reportEmptyResult sets MatchedNothing, and fails if the principal is the cause.
@@ -195,7 +225,8 @@ func (r *issuerRevocation) findTokens(ctx context.Context) ([]issuedTokenOutput,
 		return time.Time(getExpireTime(event.GetTokenId())).Before(end.Add(-expiryMargin))
 	}), func(event *vaultv1.Event) issuedTokenOutput {
 		return issuedTokenOutput{
-			event.GetTokenId(), event.GetAccount(), timestamp(time.Unix(0, event.GetCommitTime())), event.GetPrincipal(), event.GetReplacedTokenId(),
+			TokenID: event.GetTokenId(), Account: event.GetAccount(), IssueTime: timestamp(time.Unix(0, event.GetCommitTime())),
+			IssuedBy: event.GetPrincipal(), ReplacedTokenID: event.GetReplacedTokenId(),
 		}
 	})
 	r.nextTime, r.output.Tokens = max(r.nextTime, end.UnixNano()+1), append(r.output.Tokens, tokens...)
@@ -228,8 +259,8 @@ func (r *issuerRevocation) revokeTokens(ctx context.Context, tokens []issuedToke
 
 func (o issuerRevocationOutput) printText(output io.Writer) {
 	if o.DryRun {
-		printTable(output, []string{"TOKEN_ID", "ACCOUNT", "ISSUED", "BY"}, convertAll(o.Tokens, func(issued issuedTokenOutput) []string {
-			return []string{issued.TokenID, issued.Account, issued.IssueTime.String(), issued.IssuedBy}
+		printTable(output, []string{"TOKEN_ID", "ACCOUNT", "ISSUED", "BY", "STATE", "KIND"}, convertAll(o.Tokens, func(issued issuedTokenOutput) []string {
+			return []string{issued.TokenID, issued.Account, issued.IssueTime.String(), issued.IssuedBy, issued.State, issued.Kind}
 		}))
 		_, _ = fmt.Fprintf(output, "Would revoke %d tokens\n", o.TokenCount)
 	} else {

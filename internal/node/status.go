@@ -133,6 +133,7 @@ func (n *node) buildClusterStatus(ctx context.Context) *tessalyv1.ClusterStatus 
 	}
 	result := &tessalyv1.ClusterStatus{
 		ClusterId: n.credentials.Identity().ClusterID, TopologyVersion: current.GetVersion(), Nodes: make([]*tessalyv1.NodeStatus, len(members)),
+		ReportedBy: n.self.Name,
 	}
 	var calls sync.WaitGroup
 	var unarchivedDrains []string

@@ -142,6 +142,11 @@ func (r *restoreService) GetRestore(ctx context.Context, request *vaultv1.Restor
 	return r.manager.GetRestore(ctx, request.GetJobId())
 }
 
+func (r *restoreService) ListRestores(ctx context.Context, _ *tessalyv1.ListRestoresRequest) (*tessalyv1.ListRestoresResponse, error) {
+	restores, err := r.manager.ListRestores(ctx)
+	return &tessalyv1.ListRestoresResponse{Restores: restores}, err
+}
+
 func (r *restoreService) CancelRestore(ctx context.Context, request *vaultv1.RestoreJobRequest) (*tessalyv1.RestoreStatus, error) {
 	return r.manager.CancelRestore(ctx, request.GetJobId(), r.server.getOperator(ctx))
 }

@@ -54,6 +54,7 @@ await runScenario(async () => {
   await clickButton('Plan');
   await waitForText('plan', 'team/new');
   await requireNoButton('Open this restore');
+  await waitForText('open-jobs', jobID);
   await fillForm('job-form', { argument: jobID });
   await clickButton('Review');
   await clickButton('Approve');

@@ -264,8 +264,10 @@ type ClusterStatus struct {
 	VotersPerZone uint32 `protobuf:"varint,6,opt,name=voters_per_zone,json=votersPerZone,proto3" json:"voters_per_zone,omitempty"`
 	// Unset before the bootstrap.
 	FaultTolerance *FaultTolerance `protobuf:"bytes,7,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node that has answered. In a partition, the status is only its view.
+	ReportedBy    string `protobuf:"bytes,8,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -345,6 +347,13 @@ func (x *ClusterStatus) GetFaultTolerance() *FaultTolerance {
 		return x.FaultTolerance
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetReportedBy() string {
+	if x != nil {
+		return x.ReportedBy
+	}
+	return ""
 }
 
 // FaultTolerance lists the further failures that every group would survive now, each by itself and with no operator.
@@ -1750,7 +1759,7 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xda\x02\n" +
+	"\x17GetClusterStatusRequest\"\xfb\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1759,7 +1768,9 @@ const file_api_tessaly_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x17.tessaly.v1.GroupStatusR\x06shards\x123\n" +
 	"\bmetadata\x18\x05 \x01(\v2\x17.tessaly.v1.GroupStatusR\bmetadata\x12&\n" +
 	"\x0fvoters_per_zone\x18\x06 \x01(\rR\rvotersPerZone\x12C\n" +
-	"\x0ffault_tolerance\x18\a \x01(\v2\x1a.tessaly.v1.FaultToleranceR\x0efaultTolerance\"\x8a\x01\n" +
+	"\x0ffault_tolerance\x18\a \x01(\v2\x1a.tessaly.v1.FaultToleranceR\x0efaultTolerance\x12\x1f\n" +
+	"\vreported_by\x18\b \x01(\tR\n" +
+	"reportedBy\"\x8a\x01\n" +
 	"\x0eFaultTolerance\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
 	"storeCount\x12\x12\n" +

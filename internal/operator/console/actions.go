@@ -39,7 +39,9 @@ var actions = map[string]action{
 
 // actionResult is the response to an action whose command has run.
 type actionResult struct {
-	ExitCode int `json:"exit_code"`
+	// Command is the name of the command, without flags.
+	Command  string `json:"command"`
+	ExitCode int    `json:"exit_code"`
 	// Documents has the JSON values of stdout, and Messages the text of stderr.
 	Documents []json.RawMessage `json:"documents"`
 	Messages  string            `json:"messages"`
@@ -70,7 +72,8 @@ func (a action) run(ctx context.Context, runCommand CommandFunc, parameters map[
 		args = append(args, "--diff-file="+diffPath)
 	}
 	exitCode, stdout, stderr := runCommand(ctx, slices.Concat(args, []string{"--"}, parameters[argumentParameter]))
-	result := &actionResult{ExitCode: exitCode, Documents: []json.RawMessage{}, Messages: string(stderr)}
+	name, _, _ := strings.Cut(a.command, " --")
+	result := &actionResult{Command: name, ExitCode: exitCode, Documents: []json.RawMessage{}, Messages: string(stderr)}
 	for decoder := json.NewDecoder(bytes.NewReader(stdout)); decoder.More(); {
 		var document json.RawMessage
 		if err := decoder.Decode(&document); err != nil {

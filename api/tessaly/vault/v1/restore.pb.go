@@ -1116,7 +1116,7 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x13GetApprovalResponse\x12=\n" +
 	"\bapproval\x18\x01 \x01(\v2!.tessaly.vault.v1.RestoreApprovalR\bapproval\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
-	"\x11unservable_shards\x18\x03 \x03(\rR\x10unservableShards2\xfb\x04\n" +
+	"\x11unservable_shards\x18\x03 \x03(\rR\x10unservableShards2\xce\x05\n" +
 	"\x0eRestoreService\x12R\n" +
 	"\vPlanRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestorePlan\x12T\n" +
 	"\vDiffRestore\x12$.tessaly.vault.v1.PlanRestoreRequest\x1a\x1d.tessaly.vault.v1.RestoreDiff0\x01\x12`\n" +
@@ -1124,7 +1124,8 @@ const file_api_tessaly_vault_v1_restore_proto_rawDesc = "" +
 	"\x0eApproveRestore\x12'.tessaly.vault.v1.ApproveRestoreRequest\x1a(.tessaly.vault.v1.ApproveRestoreResponse\x12Y\n" +
 	"\vGetApproval\x12#.tessaly.vault.v1.RestoreJobRequest\x1a%.tessaly.vault.v1.GetApprovalResponse\x12L\n" +
 	"\n" +
-	"GetRestore\x12#.tessaly.vault.v1.RestoreJobRequest\x1a\x19.tessaly.v1.RestoreStatus\x12O\n" +
+	"GetRestore\x12#.tessaly.vault.v1.RestoreJobRequest\x1a\x19.tessaly.v1.RestoreStatus\x12Q\n" +
+	"\fListRestores\x12\x1f.tessaly.v1.ListRestoresRequest\x1a .tessaly.v1.ListRestoresResponse\x12O\n" +
 	"\rCancelRestore\x12#.tessaly.vault.v1.RestoreJobRequest\x1a\x19.tessaly.v1.RestoreStatusB:Z8github.com/tessaly/registry/api/tessaly/vault/v1;vaultv1b\x06proto3"
 
 var (
@@ -1160,7 +1161,9 @@ var file_api_tessaly_vault_v1_restore_proto_goTypes = []any{
 	(*v1.RestoreSpecification)(nil),  // 16: tessaly.v1.RestoreSpecification
 	(*timestamppb.Timestamp)(nil),    // 17: google.protobuf.Timestamp
 	(*v1.RestoreReport)(nil),         // 18: tessaly.v1.RestoreReport
-	(*v1.RestoreStatus)(nil),         // 19: tessaly.v1.RestoreStatus
+	(*v1.ListRestoresRequest)(nil),   // 19: tessaly.v1.ListRestoresRequest
+	(*v1.RestoreStatus)(nil),         // 20: tessaly.v1.RestoreStatus
+	(*v1.ListRestoresResponse)(nil),  // 21: tessaly.v1.ListRestoresResponse
 }
 var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
 	16, // 0: tessaly.vault.v1.PlanRestoreRequest.specification:type_name -> tessaly.v1.RestoreSpecification
@@ -1189,16 +1192,18 @@ var file_api_tessaly_vault_v1_restore_proto_depIdxs = []int32{
 	7,  // 23: tessaly.vault.v1.RestoreService.ApproveRestore:input_type -> tessaly.vault.v1.ApproveRestoreRequest
 	9,  // 24: tessaly.vault.v1.RestoreService.GetApproval:input_type -> tessaly.vault.v1.RestoreJobRequest
 	9,  // 25: tessaly.vault.v1.RestoreService.GetRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	9,  // 26: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
-	4,  // 27: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
-	5,  // 28: tessaly.vault.v1.RestoreService.DiffRestore:output_type -> tessaly.vault.v1.RestoreDiff
-	2,  // 29: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
-	8,  // 30: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
-	11, // 31: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
-	19, // 32: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
-	19, // 33: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
+	19, // 26: tessaly.vault.v1.RestoreService.ListRestores:input_type -> tessaly.v1.ListRestoresRequest
+	9,  // 27: tessaly.vault.v1.RestoreService.CancelRestore:input_type -> tessaly.vault.v1.RestoreJobRequest
+	4,  // 28: tessaly.vault.v1.RestoreService.PlanRestore:output_type -> tessaly.vault.v1.RestorePlan
+	5,  // 29: tessaly.vault.v1.RestoreService.DiffRestore:output_type -> tessaly.vault.v1.RestoreDiff
+	2,  // 30: tessaly.vault.v1.RestoreService.FindEarlierWrites:output_type -> tessaly.vault.v1.EarlierWrites
+	8,  // 31: tessaly.vault.v1.RestoreService.ApproveRestore:output_type -> tessaly.vault.v1.ApproveRestoreResponse
+	11, // 32: tessaly.vault.v1.RestoreService.GetApproval:output_type -> tessaly.vault.v1.GetApprovalResponse
+	20, // 33: tessaly.vault.v1.RestoreService.GetRestore:output_type -> tessaly.v1.RestoreStatus
+	21, // 34: tessaly.vault.v1.RestoreService.ListRestores:output_type -> tessaly.v1.ListRestoresResponse
+	20, // 35: tessaly.vault.v1.RestoreService.CancelRestore:output_type -> tessaly.v1.RestoreStatus
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	RestoreService_ApproveRestore_FullMethodName    = "/tessaly.vault.v1.RestoreService/ApproveRestore"
 	RestoreService_GetApproval_FullMethodName       = "/tessaly.vault.v1.RestoreService/GetApproval"
 	RestoreService_GetRestore_FullMethodName        = "/tessaly.vault.v1.RestoreService/GetRestore"
+	RestoreService_ListRestores_FullMethodName      = "/tessaly.vault.v1.RestoreService/ListRestores"
 	RestoreService_CancelRestore_FullMethodName     = "/tessaly.vault.v1.RestoreService/CancelRestore"
 )
 
@@ -51,6 +52,8 @@ type RestoreServiceClient interface {
 	GetApproval(ctx context.Context, in *RestoreJobRequest, opts ...grpc.CallOption) (*GetApprovalResponse, error)
 	// GetRestore reads the job from the live cluster.
 	GetRestore(ctx context.Context, in *RestoreJobRequest, opts ...grpc.CallOption) (*v1.RestoreStatus, error)
+	// ListRestores reads the open jobs from the live cluster.
+	ListRestores(ctx context.Context, in *v1.ListRestoresRequest, opts ...grpc.CallOption) (*v1.ListRestoresResponse, error)
 	// CancelRestore closes the job on every shard that has not finished it. What was applied stays.
 	CancelRestore(ctx context.Context, in *RestoreJobRequest, opts ...grpc.CallOption) (*v1.RestoreStatus, error)
 }
@@ -132,6 +135,16 @@ func (c *restoreServiceClient) GetRestore(ctx context.Context, in *RestoreJobReq
 	return out, nil
 }
 
+func (c *restoreServiceClient) ListRestores(ctx context.Context, in *v1.ListRestoresRequest, opts ...grpc.CallOption) (*v1.ListRestoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ListRestoresResponse)
+	err := c.cc.Invoke(ctx, RestoreService_ListRestores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *restoreServiceClient) CancelRestore(ctx context.Context, in *RestoreJobRequest, opts ...grpc.CallOption) (*v1.RestoreStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.RestoreStatus)
@@ -164,6 +177,8 @@ type RestoreServiceServer interface {
 	GetApproval(context.Context, *RestoreJobRequest) (*GetApprovalResponse, error)
 	// GetRestore reads the job from the live cluster.
 	GetRestore(context.Context, *RestoreJobRequest) (*v1.RestoreStatus, error)
+	// ListRestores reads the open jobs from the live cluster.
+	ListRestores(context.Context, *v1.ListRestoresRequest) (*v1.ListRestoresResponse, error)
 	// CancelRestore closes the job on every shard that has not finished it. What was applied stays.
 	CancelRestore(context.Context, *RestoreJobRequest) (*v1.RestoreStatus, error)
 	mustEmbedUnimplementedRestoreServiceServer()
@@ -193,6 +208,9 @@ func (UnimplementedRestoreServiceServer) GetApproval(context.Context, *RestoreJo
 }
 func (UnimplementedRestoreServiceServer) GetRestore(context.Context, *RestoreJobRequest) (*v1.RestoreStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestore not implemented")
+}
+func (UnimplementedRestoreServiceServer) ListRestores(context.Context, *v1.ListRestoresRequest) (*v1.ListRestoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRestores not implemented")
 }
 func (UnimplementedRestoreServiceServer) CancelRestore(context.Context, *RestoreJobRequest) (*v1.RestoreStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelRestore not implemented")
@@ -319,6 +337,24 @@ func _RestoreService_GetRestore_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RestoreService_ListRestores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListRestoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServiceServer).ListRestores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RestoreService_ListRestores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServiceServer).ListRestores(ctx, req.(*v1.ListRestoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RestoreService_CancelRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestoreJobRequest)
 	if err := dec(in); err != nil {
@@ -363,6 +399,10 @@ var RestoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRestore",
 			Handler:    _RestoreService_GetRestore_Handler,
+		},
+		{
+			MethodName: "ListRestores",
+			Handler:    _RestoreService_ListRestores_Handler,
 		},
 		{
 			MethodName: "CancelRestore",

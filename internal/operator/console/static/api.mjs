@@ -1,5 +1,7 @@
 // Calls the console's actions, each of which runs one command.
 
+import { rewriteMessage } from './messages.mjs';
+
 /** @typedef {Record<string, string[]>} Parameters */
 /**
  * @template Output
@@ -50,8 +52,9 @@ export const profiles = await postRequest('profiles', {}).catch(() => ({ live: t
 export async function callAction(name, parameters = {}, signal = undefined) {
   const result = await postRequest(name, parameters, signal);
   const failure = result.documents[0]?.error?.message;
+  result.messages = rewriteMessage(result.messages, name, result.command);
   if (result.exit_code !== 0 && (result.documents.length === 0 || failure)) {
-    throw new Error(failure ?? result.messages);
+    throw new Error(failure ? rewriteMessage(failure, name, result.command) : result.messages);
   }
   return result;
 }

@@ -16,7 +16,7 @@ export function createElement(tag, className, ...children) {
 }
 
 /**
- * @param {string[]} header
+ * @param {Content[]} header
  * @param {Content[][]} rows
  * @returns {HTMLElement}
  */

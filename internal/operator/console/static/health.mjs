@@ -20,10 +20,11 @@ function createProblemList(problems) {
 
 /** @returns {Promise<Health>} */
 async function getClusterHealth() {
-  /** @type {{healthy: boolean, nodes: NodeStatus[]}} */
-  const { healthy: isHealthy, nodes } = await getStatusDocument('cluster-status');
+  /** @type {{healthy: boolean, reported_by?: string, nodes: NodeStatus[]}} */
+  const { healthy: isHealthy, reported_by: reporter, nodes } = await getStatusDocument('cluster-status');
   const rows = nodes.map((node) => [node.name, node.zone, node.roles?.join(' ') ?? '', node.version, createProblemList(node.problems ?? [])]);
-  return { summary: `${isHealthy ? 'healthy' : 'not healthy'}, ${nodes.length} nodes`, isHealthy, table: createTable(['Node', 'Zone', 'Roles', 'Version', 'Problems'], rows) };
+  const summary = `${isHealthy ? 'healthy' : 'not healthy'}, ${nodes.length} nodes, as seen from ${reporter ?? 'one node'}`;
+  return { summary, isHealthy, table: createTable(['Node', 'Zone', 'Roles', 'Version', 'Problems'], rows) };
 }
 
 /**

@@ -49,9 +49,8 @@ if (profiles.vault) {
   disableForm('timeline-form', 'timeline', "the vault operator's profile");
   disableForm('events-form', 'events', "the vault operator's profile");
 }
-if (profiles.live) {
-  followOpenJobs();
-} else {
+followOpenJobs();
+if (!profiles.live) {
   disableForm('search-form', 'search', "the live operator's profile");
 }
 if (profiles.live && profiles.vault) {

@@ -226,7 +226,7 @@ class JobView {
 export function followOpenJobs() {
   let displayedRows = '';
   return repeatPoll(listPollMilliseconds, async () => {
-    // The cluster's status reports a failure, and the list then stays.
+    // The status of the cluster or the vault reports a failure, and the list then stays.
     const list = await /** @type {Promise<{restores: Job[]}>} */ (getStatusDocument('get-restore')).catch(() => undefined);
     const rows = list?.restores.map((job) => [job.job_id, job.state, job.opened_by, describeSpecification(job)]);
     if (rows && JSON.stringify(rows) !== displayedRows) {

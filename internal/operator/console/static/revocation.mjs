@@ -5,7 +5,7 @@ import { createButton, createElement, createTable, describePrincipal, fillForm, 
 
 /**
  * @typedef {{principal: string, principal_account?: string, since: string, revoked_count: number,
- *   tokens: {token_id: string, account: string, issue_time: string}[],
+ *   tokens: {token_id: string, account: string, issue_time: string, kind?: string, state?: string}[],
  *   earlier_writes?: {undo_time: string | null, searched_since: string | null, error?: string}}} Revocation
  */
 
@@ -69,11 +69,17 @@ export async function buildRevocationPreview(parameters) {
   const { documents: [preview], messages, exit_code: exitCode } = await callAction('revoke', { ...parameters, 'dry-run': ['true'] });
   const { tokens, since } = preview;
   const subject = describePrincipal(preview.principal, preview.principal_account);
-  const rows = tokens.slice(0, maxRowCount).map((token) => [token.token_id, token.account, token.issue_time]);
+  const rows = tokens
+    .slice(0, maxRowCount)
+    .map((token) => [token.token_id, token.account, token.issue_time, token.state ?? 'unknown', token.kind?.replace('_', ' ') ?? '']);
+  const revokedCount = tokens.filter((token) => token.state === 'revoked').length;
+  const secretCount = tokens.filter((token) => token.kind === 'client_secret').length;
+  const readCount = tokens.filter((token) => token.state).length;
+  const counts = `Already revoked: ${revokedCount}. Client secrets: ${secretCount}.${readCount < tokens.length ? ` These counts cover only ${readCount} tokens.` : ''}`;
   const question = `Permanently revoke ${subject} and the tokens that it has issued since ${since}, which are ${tokens.length} so far? No restore can undo this.`;
   return [
-    createElement('p', '', `${tokens.length} tokens descend from ${subject} since ${since}.`),
-    createTable(['Token', 'Account', 'Issued'], rows),
+    createElement('p', '', `${tokens.length} tokens descend from ${subject} since ${since}. ${counts}`),
+    createTable(['Token', 'Account', 'Issued', 'State', 'Kind'], rows),
     createElement('p', 'hint', tokens.length > rows.length ? `Only the first ${rows.length} are shown.` : ''),
     createElement('p', 'bad', exitCode === 0 ? '' : messages),
     ...buildEarlierWarning(preview),

@@ -13,6 +13,9 @@ import { createElement, createTable, describePrincipal, formatSecond } from './d
 
 const maxColumnCount = 130;
 const maxSeriesCount = 100;
+const maxTickCount = 6;
+const secondsPerDay = 86400;
+const tickIntervalsSeconds = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200];
 // The sum of the series beyond the vault's limit, which is no principal.
 const otherPrincipals = '(others)';
 
@@ -40,6 +43,38 @@ function createShape(tag, attributes) {
 }
 
 /**
+ * Returns the chart's start in Unix seconds, and its columns. The last column may end after the timeline.
+ * @param {Timeline} timeline
+ * @returns {{startSecond: number, columnSeconds: number, columnCount: number}}
+ */
+function computeLayout(timeline) {
+  const startSecond = Date.parse(timeline.start) / 1000;
+  const seconds = Date.parse(timeline.end) / 1000 - startSecond;
+  const columnSeconds = Math.ceil(seconds / timeline.bucket_seconds / maxColumnCount) * timeline.bucket_seconds;
+  return { startSecond, columnSeconds, columnCount: Math.ceil(seconds / columnSeconds) };
+}
+
+/**
+ * Draws ticks at round UTC times. A label that would not fit is omitted with its tick.
+ * @param {Timeline} timeline
+ * @returns {SVGElement}
+ */
+function drawTimeAxis(timeline) {
+  const { startSecond, columnSeconds, columnCount } = computeLayout(timeline);
+  const seconds = columnSeconds * columnCount;
+  const minInterval = seconds / maxTickCount;
+  const interval = tickIntervalsSeconds.find((candidate) => candidate >= minInterval) ?? Math.ceil(minInterval / secondsPerDay) * secondsPerDay;
+  const [labelStart, labelEnd] = interval >= secondsPerDay ? [5, 10] : seconds > secondsPerDay ? [5, 16] : [11, interval < 60 ? 19 : 16];
+  const axis = createShape('svg', { class: 'axis' });
+  for (let second = Math.ceil(startSecond / interval) * interval; second - startSecond < 0.88 * seconds; second += interval) {
+    const x = `${(100 * (second - startSecond)) / seconds}%`;
+    axis.append(createShape('line', { x1: x, x2: x, y1: 0, y2: '100%' }));
+    axis.appendChild(createShape('text', { x, y: '75%', dx: 3 })).append(new Date(second * 1000).toISOString().slice(labelStart, labelEnd).replace('T', ' '));
+  }
+  return axis;
+}
+
+/**
  * Each series has its own scale, so that a burst shows beside busier ones.
  * @param {Timeline} timeline
  * @param {Series} series
@@ -47,18 +82,16 @@ function createShape(tag, attributes) {
  * @returns {SVGElement}
  */
 function drawSeries(timeline, series, onSelect) {
-  const start = Date.parse(timeline.start);
-  const bucketCount = (Date.parse(timeline.end) - start) / 1000 / timeline.bucket_seconds;
-  const bucketsPerColumn = Math.ceil(bucketCount / maxColumnCount);
+  const { startSecond, columnSeconds, columnCount } = computeLayout(timeline);
   /** @type {Map<number, Bucket>} */
   const columns = new Map();
   for (const bucket of series.buckets) {
-    const index = Math.floor((Date.parse(bucket.start) - start) / 1000 / timeline.bucket_seconds / bucketsPerColumn);
+    const index = Math.floor((Date.parse(bucket.start) / 1000 - startSecond) / columnSeconds);
     const earlier = columns.get(index);
     columns.set(index, earlier ? { ...earlier, count: earlier.count + bucket.count } : bucket);
   }
   const peak = Math.max(...[...columns.values()].map((column) => column.count));
-  const chart = createShape('svg', { viewBox: `0 0 ${Math.ceil(bucketCount / bucketsPerColumn)} 1`, preserveAspectRatio: 'none' });
+  const chart = createShape('svg', { viewBox: `0 0 ${columnCount} 1`, preserveAspectRatio: 'none' });
   for (const [index, column] of columns) {
     const height = Math.max(column.count / peak, 0.15);
     const bar = createShape('rect', { x: index, y: 1 - height, width: 0.85, height, tabindex: 0, role: 'button' });
@@ -95,7 +128,7 @@ export async function buildTimeline(parameters, onSelect) {
   });
   const span = `${formatSecond(timeline.start)} to ${formatSecond(timeline.end)}`;
   return [
-    createTable([span, 'Writes', 'Operation', 'Principal'], rows),
+    createTable([createElement('div', '', span, drawTimeAxis(timeline)), 'Writes', 'Operation', 'Principal'], rows),
     createElement('p', 'hint', allSeries.length > rows.length ? `${allSeries.length - rows.length} smaller series are not shown.` : ''),
     createElement('p', 'bad', timeline.has_gap ? 'The window overlaps a gap in the history, so counts may be too low.' : ''),
   ];
