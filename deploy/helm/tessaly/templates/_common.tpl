@@ -113,9 +113,9 @@ readinessProbe:
   failureThreshold: 2
 {{- end }}
 
-{{/* The bytes of a quantity. The API server rewrites one such as 1024Gi as 1Ti. */}}
+{{/* The bytes of a quantity. The API server rewrites one such as 1024Gi as 1Ti, and 1.2Ti in thousandths of a byte. */}}
 {{- define "tessaly.countBytes" -}}
-{{- $factors := dict "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "P" 1e15 "Ki" 0x1p10 "Mi" 0x1p20 "Gi" 0x1p30 "Ti" 0x1p40 "Pi" 0x1p50 }}
+{{- $factors := dict "m" 1e-3 "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "P" 1e15 "Ki" 0x1p10 "Mi" 0x1p20 "Gi" 0x1p30 "Ti" 0x1p40 "Pi" 0x1p50 }}
 {{- $suffix := regexFind "[A-Za-z]*$" (toString .) }}
 {{- mulf (trimSuffix $suffix (toString .)) (get $factors $suffix) | ceil | int64 }}
 {{- end }}
