@@ -217,8 +217,8 @@ func (e *elector) considerHandover() {
 	r.host.metrics.handovers.Inc()
 	r.logger.Warn("handing over leadership", "successor", formatStoreID(successorID), "sync_latency", health.syncLatency,
 		"slow_links", health.hasSlowLinks, "can_lead", health.canLead, "blocked", isBlocked)
-	if (isStalled || health.hasSlowLinks) && e.handoverTick != 0 {
-		// The transfer failed: the successor needs entries from the stalled disk, or they arrive too late.
+	if (isStalled || health.hasSlowLinks || r.hasUnappliedVoterChange()) && e.handoverTick != 0 {
+		// The transfer failed: the successor needs entries from the stalled disk, they arrive too late, or limitAcknowledgement hides them.
 		stepDown(r.node, successorID)
 		return
 	}

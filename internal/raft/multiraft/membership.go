@@ -91,8 +91,22 @@ func (r *Replica) proposeConfiguration(target Configuration) (uint64, error) {
 		return 0, ErrOverloaded
 	}
 	r.flush()
-	r.changeIndex = r.lastIndex
+	if r.changeIndex = r.lastIndex; !slices.Equal(current.Voters, target.Voters) {
+		r.voterChangeIndex = r.changeIndex
+	}
 	return r.leadership.Term, nil
+}
+
+// hasUnappliedVoterChange requires r.mutex.
+func (r *Replica) hasUnappliedVoterChange() bool { return r.applied.Index < r.voterChangeIndex }
+
+// limitAcknowledgement keeps the outgoing voters from committing the entries after a change alone, as they would until Raft has
+// applied it. Their rollback would then leave incoming voters that know the change, lack those entries, and have no cold-start wait.
+// The acknowledgements of the entry that ends the joint configuration cover the rest. It requires r.mutex.
+func (r *Replica) limitAcknowledgement(response *raftpb.Message) {
+	if r.hasUnappliedVoterChange() && !response.GetReject() && response.GetIndex() > r.voterChangeIndex {
+		response.Index = new(r.voterChangeIndex)
+	}
 }
 
 // checkVotersReady refuses a change that would leave the group unable to commit. It requires r.mutex.

@@ -82,6 +82,8 @@ type Replica struct {
 	applied AppliedState
 	// changeIndex is the index of this leader's latest configuration change, or of its first entry.
 	changeIndex uint64
+	// voterChangeIndex is the index of the latest change of voters that this leader has proposed, or zero.
+	voterChangeIndex uint64
 	// configurationSignal is closed and replaced when the leadership or applied configuration changes.
 	configurationSignal chan struct{}
 

@@ -82,6 +82,7 @@ func (r *Replica) admitMessage(message *raftpb.Message) bool {
 			r.elector.responseTicks[message.GetFrom()] = r.elector.tickCount
 			if message.GetType() == raftpb.MsgAppResp {
 				r.comparer.hasAccepted[message.GetFrom()] = !message.GetReject()
+				r.limitAcknowledgement(message)
 			}
 		}
 		if r.writer.unsyncedWriteCount > 0 && message.GetIndex() > r.log.LastPosition().Index {
@@ -169,7 +170,7 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 }
 
 func (r *Replica) changeLeadership(next Leadership) {
-	r.leadership, r.changeIndex, r.applier.publication = next, r.lastIndex, publicationState{}
+	r.leadership, r.changeIndex, r.voterChangeIndex, r.applier.publication = next, r.lastIndex, 0, publicationState{}
 	r.publishView()
 	r.elector.observeLeadership(next)
 	clear(r.pins.byFollower)
