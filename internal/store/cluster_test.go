@@ -301,14 +301,19 @@ func (c *testCluster) cutPower() {
 		node.setIsolated(true)
 	}
 	for _, node := range c.nodes {
-		disk := node.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-		node.stop()
-		require.NoError(c.t, disk.RemoveAll("/run"))
-		node.fs = disk
+		node.cutPower()
 	}
 	for _, node := range c.nodes {
 		node.setIsolated(false)
 	}
+}
+
+// cutPower requires that the node is isolated.
+func (n *testNode) cutPower() {
+	disk := n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.stop()
+	require.NoError(n.cluster.t, disk.RemoveAll("/run"))
+	n.fs = disk
 }
 
 // getStatus returns the status of shard 0, which is zero if the node has no replica.

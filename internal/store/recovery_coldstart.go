@@ -86,18 +86,27 @@ func (s *Store) checkColdStartEnded(shard uint32) error {
 	return nil
 }
 
-// isTermProven reports whether a quorum had ended its waits at some time in the replica's term. A voter that kept running but
-// lagged may otherwise be the leader, or a follower, of voters that have started from backups.
+// termProof says when a quorum had ended its waits. It is immutable.
+type termProof struct {
+	term         uint64
+	incarnations *multiraft.KnownIncarnations
+}
+
+// isTermProven reports whether a quorum had ended its waits at some time in the replica's term, and since the last reboot of any
+// store. A voter that kept running but lagged may otherwise be the leader, or a follower, of voters that have started from backups.
+// A leader that was paused meanwhile keeps its term.
 func (r *replica) isTermProven() bool {
 	if r.store.options.ArchiveCopyCount == 0 {
 		return true
 	}
-	term := r.store.host.ReadConfirmableTerm(GetGroup(r.shard))
-	if term != 0 && r.provenTerm.Load() == term {
+	term, known, last := r.store.host.ReadConfirmableTerm(GetGroup(r.shard)), r.store.host.GetKnownIncarnations(), r.termProof.Load()
+	isSameTerm := term != 0 && last != nil && last.term == term
+	if isSameTerm && last.incarnations == known {
 		return true
 	}
-	if r.hasServingQuorum() {
-		r.provenTerm.Store(term)
+	// The host also replaces an unchanged list, as when a voter fails.
+	if isSameTerm && maps.Equal(last.incarnations.ByStoreID, known.ByStoreID) || r.hasServingQuorum() {
+		r.termProof.Store(&termProof{term: term, incarnations: known})
 		return true
 	}
 	return false

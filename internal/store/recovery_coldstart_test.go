@@ -224,6 +224,46 @@ func TestColdStartRuleForOtherVoters(t *testing.T) {
 	node.requireWaitReason(WaitForVaultMajority, 0, "voter's earlier incarnation")
 }
 
+// The leader's election timeout stands still, as during a pause. Both followers may have elected another leader, committed a
+// revocation and returned to backups meanwhile.
+func TestColdStartRuleForALeaderThatKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	c := startColdCluster(t)
+	leader := c.waitForLeader(0)
+	followers := c.listOtherNodes(leader)
+	for _, node := range followers {
+		c.setEndedReport(node, c.archived)
+	}
+	leader.write(buildCreateAccount("before", nil))
+	for _, node := range followers {
+		node.setIsolated(true)
+	}
+	// An acknowledgement above the commit index would end the term.
+	waitUntil(t, "every acknowledged entry is committed", func() bool {
+		status := leader.getRaft().Status()
+		return !slices.ContainsFunc(status.Followers, func(follower multiraft.FollowerStatus) bool { return follower.MatchIndex > status.CommitIndex })
+	})
+	for _, node := range followers {
+		node.cutPower()
+	}
+	for _, node := range followers {
+		node.setIsolated(false)
+		node.start()
+	}
+	for _, node := range followers {
+		waitUntil(t, "the follower is verified", node.getRaft().IsVerified)
+	}
+	leader = c.waitForLeader(0)
+	require.ErrorContains(t, <-leader.startWrite(buildCreateAccount("refused", nil)), "compared with the vault", "rule 18: write after a reboot of the followers")
+	_, err := leader.shards.Read(newContext(t), &nodepb.ReadRequest{Stale: true})
+	require.ErrorContains(t, err, "compared with the vault", "rule 18: stale read after a reboot of the followers")
+	for _, node := range followers {
+		node.endWait(c.archived)
+		c.setEndedReport(node, c.archived)
+	}
+	leader.write(buildCreateAccount("after", nil))
+}
+
 func TestColdStartRuleForMarks(t *testing.T) {
 	t.Parallel()
 	c := startColdCluster(t)

@@ -25,7 +25,7 @@ func TestHistoryTestsDetectRemovedRules(t *testing.T) {
 		{"ColdStartRuleForTheVault", "grant or lease", "follow/subscription.go", "isComparison || p.hub.options.IsInColdStartWait(p.term.Shard)", false},
 		{"ColdStartRuleForTheVault", "probe", "store.go", "found.isInColdStartWait()", false},
 		{"ColdStartRuleForTheVault", "read or write", source, "s.isInColdStartWait(shard) {\n\t\treturn status", false},
-		{"ColdStartRuleForTheVault", "write on waiting voters", source, "r.hasServingQuorum() {\n\t\tr.provenTerm", true},
+		{"ColdStartRuleForTheVault", "write on waiting voters", source, "r.hasServingQuorum() {\n\t\tr.termProof", true},
 		{"ColdStartRuleForTheVault", "local store", source, "s.isInColdStartWait(shard) {\n\t\treturn 0", false},
 		{"ColdStartRuleForTheVault", "confirmation", "../raft/multiraft/confirmation.go", "h.options.IsInColdStartWait(group)", false},
 		{"ColdStartRuleForTheVault", "head that the leader has passed", source, "bytes.Equal(next.GetPreviousHash(), position.GetHash())", true},

@@ -53,8 +53,8 @@ type replica struct {
 	isOffChain atomic.Bool
 	// coldStartWait is set from startColdStartWait until the replica has proved its history.
 	coldStartWait atomic.Pointer[coldStartWait]
-	// provenTerm is the last term for which isTermProven has returned true.
-	provenTerm atomic.Uint64
+	// termProof describes the last call of isTermProven that has returned true.
+	termProof atomic.Pointer[termProof]
 
 	// Only the group's goroutine uses the remaining fields. ledTerm is zero unless the store leads.
 	ledTerm          uint64
