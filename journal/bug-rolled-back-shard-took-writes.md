@@ -15,7 +15,7 @@ which a recovery took to mean that it included that history.
 it, the vault's state is the source.
 
 A later model-run test let the shard wait until its log was truncated, and the idle entries won again, in 7 of 7 runs with one retained segment. If the log no longer reaches that time and has no write, the
-shard's recorded discontinuities now decide whether it lacks the vault's entry. A write in the truncated part is then not seen. It takes a shard that served after its rollback, and the vault's writes are known to be lost otherwise.
+shard's recorded discontinuities now decide whether it lacks the vault's entry. The rows [show the writes](bug-recovery-missed-truncated-writes.md) of the truncated part.
 
 | Option | Why not |
 |---|---|

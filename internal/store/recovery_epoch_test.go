@@ -196,18 +196,25 @@ func stageSnapshot(t *testing.T, source, target *testNode) error {
 func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 	t.Parallel()
 	const epoch = 1 << 40
-	for name, test := range map[string]struct{ isRolledBack, hasLaterWrite, isTruncated, expectsVault bool }{
+	for name, test := range map[string]struct{ isRolledBack, hasLaterWrite, hasLaterToken, hasLaterRevocation, isTruncated, expectsVault bool }{
 		"rolled back":                {isRolledBack: true, expectsVault: true},
 		"rolled back, later written": {isRolledBack: true, hasLaterWrite: true},
 		"same history":               {},
 		"rolled back, truncated":     {isRolledBack: true, isTruncated: true, expectsVault: true},
 		"same history, truncated":    {isTruncated: true},
+
+		"rolled back, later written, truncated": {isRolledBack: true, hasLaterWrite: true, isTruncated: true},
+		"rolled back, later issued, truncated":  {isRolledBack: true, hasLaterToken: true, isTruncated: true},
+		"rolled back, later revoked, truncated": {isRolledBack: true, hasLaterRevocation: true, isTruncated: true, expectsVault: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, nil)
 			survivor := cluster.waitForLeader(0)
+			survivor.write(buildCreateAccount("owner", nil))
+			tokenID := survivor.write(buildIssueToken("owner")).GetTokenId()
 			head := proto.CloneOf(survivor.writeAndProbe("shared"))
+			sharedSequence := head.GetSequence()
 			if test.isTruncated {
 				// The first entry of the next term is a discontinuity.
 				cluster.transferLeadership(survivor, cluster.listOtherNodes(survivor)[0])
@@ -221,8 +228,14 @@ func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 					return registry.Outcome{}, nil
 				}})
 				require.NoError(t, err)
-				if index == 2 && test.hasLaterWrite {
+				switch {
+				case index != 2:
+				case test.hasLaterWrite:
 					survivor.write(buildCreateAccount("later", nil))
+				case test.hasLaterToken:
+					survivor.write(buildIssueToken("owner"))
+				case test.hasLaterRevocation:
+					survivor.write(buildRevokeToken(tokenID))
 				}
 			}
 			if found := survivor.store.getReplica(0); test.isTruncated {
@@ -231,7 +244,9 @@ func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 				if test.isRolledBack {
 					row, err := found.readAllDiscontinuities()
 					require.NoError(t, err)
-					head.Sequence, head.CommitTime = row.GetDiscontinuities()[0].GetSequence(), row.GetDiscontinuities()[0].GetCommitTime()-1
+					adjacent := row.ListAdjacent(sharedSequence)
+					first := adjacent[len(adjacent)-1]
+					head.Sequence, head.CommitTime = first.GetSequence(), first.GetCommitTime()-1
 				}
 			}
 			require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
@@ -242,6 +257,25 @@ func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 			}})
 			require.NoError(t, err)
 			require.Equal(t, test.expectsVault, recovery.GetSource() == "vault:a", "source=%s", recovery.GetSource())
+			if test.hasLaterRevocation {
+				require.Equal(t, 1, countMergedTokenRevocations(t, survivor.store, recovery))
+			}
 		})
 	}
+}
+
+// countMergedTokenRevocations merges the store's only abandoned replica into the epoch of recovery.
+func countMergedTokenRevocations(t *testing.T, store *Store, recovery *logentry.RecoveryRow) (count int) {
+	replicas, err := store.ListUnmergedReplicas()
+	require.NoError(t, err)
+	require.Len(t, replicas, 1)
+	require.NoError(t, store.MergeAbandonedReplica(replicas[0], func(request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+		for _, row := range request.GetRevocations() {
+			if logentry.KindOf(row.GetKey()) == logentry.KindTokenRevocation {
+				count++
+			}
+		}
+		return recovery, nil
+	}))
+	return count
 }

@@ -88,7 +88,7 @@ func (l *survivingLog) hasInTail(position *logentry.Position) bool {
 
 // hasPassedWithoutWrites reports whether the surviving log lacks the entry at a committed position, and has no write after
 // its time. Voters that started from backups add an idle entry each second, so their history soon is the longer one.
-// If the log starts after that time, the discontinuities decide whether the history lacks the entry.
+// If the log starts after that time, the discontinuities decide whether the history lacks the entry, and the rows show the writes.
 func (b *epochBuilder) hasPassedWithoutWrites(position *logentry.Position) (bool, error) {
 	for entry, err := range b.retired.scanBackward(b.own) {
 		switch {
@@ -105,7 +105,35 @@ func (b *epochBuilder) hasPassedWithoutWrites(position *logentry.Position) (bool
 		return false, err
 	}
 	discontinuities, err := decodeDiscontinuities(value)
-	return discontinuities.Excludes(position), err
+	if err != nil || !discontinuities.Excludes(position) {
+		return false, err
+	}
+	isWritten, err := b.hasRecordAfter(discontinuities.FindPositionBefore(position.GetCommitTime()).GetSequence())
+	return !isWritten, err
+}
+
+// hasRecordAfter reports whether an applied entry after sequence has written an account or token that still exists. It ignores
+// revocations, because a recovery merges those of the history that it abandons.
+func (b *epochBuilder) hasRecordAfter(sequence uint64) (isFound bool, err error) {
+	view, err := b.store.db.NewView(b.Shard)
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	var decodeErr error
+	err = view.Scan(logentry.SingletonKey(logentry.KindAccount), logentry.SingletonKey(logentry.KindToken+1), func(key, value []byte) bool {
+		var row interface {
+			UnmarshalVT([]byte) error
+			GetRevision() uint64
+		} = new(logentry.TokenRow)
+		if logentry.KindOf(key) == logentry.KindAccount {
+			row = new(logentry.AccountRow)
+		}
+		decodeErr = row.UnmarshalVT(value)
+		isFound = row.GetRevision() > sequence
+		return decodeErr == nil && !isFound && b.store.running.Err() == nil
+	})
+	return isFound, errors.Join(err, decodeErr, b.store.running.Err())
 }
 
 // hasWrite is false for the shard's own entries, and for revocations that a vault copy has sent.
