@@ -78,9 +78,5 @@ With the vault down, a rolling upgrade from 61c3ceb4 with reboots of whole zones
 
 ## What the argument does not cover
 
-Both cases come from reading the code, and neither was reproduced.
-
-- A voter that resumes from a [snapshot of its memory](bug-memory-snapshot-skips-the-wait.md) waits again, but is not verified again, so it votes without its later acknowledgements. With a lagging voter, it can overwrite a write on a
-  third that did not know of the commit. A new verification after every gap would stop three voters for an operator whenever one pauses while another is down.
-- A leader can commit a write with the previous voters alone, in the moment before it applies a promotion that precedes the write in its log. If that whole majority is rolled back and the others have only the promotion,
-  Raft completes the change by itself, and the compared voters may be in every quorum of the new set.
+A voter that resumes from a snapshot of its memory waits again, but is not verified again, so it [can still lose a write](bug-memory-snapshot-votes.md).
+The argument also assumes that a write after a change of voters needs the incoming ones, which [took a fix](bug-outgoing-voters-committed-alone.md).
