@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/config"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/provision"
 )
 
@@ -167,6 +169,9 @@ func TestGatewayThatHasARevocationRefusesRolledBackStores(t *testing.T) {
 	require.False(t, status.MissingSince.Before(other.CommitTime), "missing_since=%s", status.MissingSince)
 	c.acceptLoss(status)
 	c.requireValid(other.Token)
+	// The gateway has unloaded the shard, and the recovery takes revocations only from stores and vault copies.
+	result := c.checkOnEveryGateway(subject.Token)[observer].GetResult()
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, tessalyv1.CheckResult_CHECK_RESULT_INVALID, result) })
 }
 
 // No store has an entry with the gateway's sequence any more, so no hash can be compared.
