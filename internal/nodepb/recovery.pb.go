@@ -78,9 +78,11 @@ type InspectGroupsResponse struct {
 	// The epochs that this process has seeded, by shard.
 	SeededEpochs map[uint32]*SeededEpoch `protobuf:"bytes,32,rep,name=seeded_epochs,json=seededEpochs,proto3" json:"seeded_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Those of reachable_copies whose node for a shard does not report, by shard.
-	SilentCopies  map[uint32]*CopyList `protobuf:"bytes,33,rep,name=silent_copies,json=silentCopies,proto3" json:"silent_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SilentCopies map[uint32]*CopyList `protobuf:"bytes,33,rep,name=silent_copies,json=silentCopies,proto3" json:"silent_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The shards whose heads a majority of the vault copies has lately reported to the store.
+	VaultMajorityShards []uint32 `protobuf:"varint,34,rep,packed,name=vault_majority_shards,json=vaultMajorityShards,proto3" json:"vault_majority_shards,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InspectGroupsResponse) Reset() {
@@ -193,6 +195,13 @@ func (x *InspectGroupsResponse) GetSeededEpochs() map[uint32]*SeededEpoch {
 func (x *InspectGroupsResponse) GetSilentCopies() map[uint32]*CopyList {
 	if x != nil {
 		return x.SilentCopies
+	}
+	return nil
+}
+
+func (x *InspectGroupsResponse) GetVaultMajorityShards() []uint32 {
+	if x != nil {
+		return x.VaultMajorityShards
 	}
 	return nil
 }
@@ -1830,7 +1839,7 @@ var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/nodepb/recovery.proto\x12\x0ftessaly.node.v1\x1a\"internal/core/logentry/entry.proto\x1a\x1ainternal/nodepb/raft.proto\x1a\x1einternal/nodepb/topology.proto\"\x16\n" +
-	"\x14InspectGroupsRequest\"\xfe\b\n" +
+	"\x14InspectGroupsRequest\"\xb2\t\n" +
 	"\x15InspectGroupsResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessaly.node.v1.NodeR\x04node\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12#\n" +
@@ -1844,7 +1853,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x0funproven_groups\x18\x1e \x03(\rR\x0eunprovenGroups\x12)\n" +
 	"\x10reachable_copies\x18\x1f \x03(\tR\x0freachableCopies\x12]\n" +
 	"\rseeded_epochs\x18  \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntryR\fseededEpochs\x12]\n" +
-	"\rsilent_copies\x18! \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntryR\fsilentCopies\x1a^\n" +
+	"\rsilent_copies\x18! \x03(\v28.tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntryR\fsilentCopies\x122\n" +
+	"\x15vault_majority_shards\x18\" \x03(\rR\x13vaultMajorityShards\x1a^\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.tessaly.node.v1.InspectedReplicaR\x05value:\x028\x01\x1aA\n" +

@@ -79,6 +79,17 @@ func (s *Store) DescribeComparedShards(includesPositions bool) *nodepb.ComparedS
 	return compared
 }
 
+// ListVaultMajorityShards returns the shards of the store's replicas whose heads a majority of the copies has lately reported.
+func (s *Store) ListVaultMajorityShards() (shards []uint32) {
+	now := s.options.Clock.Monotonic()
+	for _, r := range s.listReplicas() {
+		if s.copyReports.hasRecentMajority(r.shard, now) {
+			shards = append(shards, r.shard)
+		}
+	}
+	return shards
+}
+
 // LacksVaultMajority reports whether too few copies report one of the shards to end the wait that would follow a power loss of all voters.
 func (s *Store) LacksVaultMajority() bool {
 	_, isComplete := s.ListReachableCopies()

@@ -40,6 +40,7 @@ func (s *peerService) InspectGroups(context.Context, *nodepb.InspectGroupsReques
 		response.ExpectsVault = options.ExpectsVault
 		response.VaultPositions = options.Store.ListArchivedPositions()
 		response.ReachableCopies, _ = options.Store.ListReachableCopies()
+		response.VaultMajorityShards = options.Store.ListVaultMajorityShards()
 		response.SilentCopies = s.manager.listSilentCopies()
 		response.SeededEpochs = s.manager.listSeededEpochs()
 		response.UnmergedShards = s.manager.describeUnmergedShards(current)

@@ -63,7 +63,7 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 			return nil, err
 		}
 		response.Shards = append(response.Shards, described)
-		response.VaultUnknown = response.VaultUnknown || a.answers.isUnproven(group, placed)
+		response.VaultUnknown = response.VaultUnknown || a.answers.lacksVaultMajority(described.Shard) || a.answers.isUnproven(group, placed)
 		recovery.Groups[group] = placement.LostGroup{
 			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0, RequiresNewestLog: true,
 		}
@@ -258,4 +258,11 @@ func mayHaveCommitted(replica *nodepb.InspectedReplica, include func(storeID uin
 func (s inventory) isVaultUnknown() bool {
 	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
 		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return len(answer.VaultPositions) > 0 })
+}
+
+// lacksVaultMajority reports whether too few copies have reported the shard to end a cold start. The first voters of an epoch have
+// no cold-start wait, and the absent voters that end the quarantine may be backups too.
+func (s inventory) lacksVaultMajority(shard uint32) bool {
+	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
+		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return slices.Contains(answer.VaultMajorityShards, shard) })
 }

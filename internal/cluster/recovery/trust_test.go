@@ -1,14 +1,23 @@
 package recovery
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/internal/base/clock"
+	"github.com/tessaly/registry/internal/cluster/peers"
+	"github.com/tessaly/registry/internal/cluster/placement"
 	"github.com/tessaly/registry/internal/core/apierror"
+	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/nodepb"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 func TestOnlyGroupsThatWaitForVerificationAreTrusted(t *testing.T) {
@@ -93,6 +102,45 @@ func TestSeedTrustsItsLogOnlyWithAStoppedStoreOfEveryQuorum(t *testing.T) {
 	assert.True(t, buildInventory(own, nil, nil, buildReplica(9)).isLost(testGroup, placed, false))
 	placed.Recovery.RequiresNewestLog = false
 	assert.True(t, isSeedReady(placed.Epoch, own, nil, nil, buildReplica(9)))
+}
+
+type mockComparingPeer struct{ mockPeer }
+
+func (mockComparingPeer) CompareHistory(context.Context, *nodepb.CompareHistoryRequest, ...grpc.CallOption) (*nodepb.CompareHistoryResponse, error) {
+	return new(nodepb.CompareHistoryResponse), nil
+}
+
+// Two rebooted stores wait for the third. One copy, which may lag, has reported to them in either case.
+func TestTrustingDisksBesideAnAbsentStoreNeedsAMajorityOfTheCopies(t *testing.T) {
+	for _, majorityShards := range [][]uint32{nil, {0}} {
+		synctest.Test(t, func(t *testing.T) {
+			var nodes []*nodepb.Node
+			for index, zone := range []string{"a", "b", "c"} {
+				nodes = append(nodes, &nodepb.Node{
+					Name: zone + "1", Zone: zone, StoreId: uint64(index + 1), Gateway: true, FormatLevel: logentry.FormatLevel, NodeAddress: zone + "1:7402",
+				})
+			}
+			current, err := placement.PlanCluster("cluster", nodes, 1, 1)
+			require.NoError(t, err)
+			m := NewManager(Options{Topology: topology.NewCache(), Monitor: peers.NewMonitor(peers.Options{Clock: new(clock.Clock)})})
+			require.NoError(t, m.options.Topology.Update(current))
+			replica := &nodepb.InspectedReplica{AppliedIndex: 5, LastTerm: 2, LastIndex: 9, Voters: []uint64{1, 2, 3}}
+			m.dialPeer = func(name string) (nodepb.RecoveryPeerServiceClient, error) {
+				if name == "c1" {
+					return nil, errors.New("connection refused")
+				}
+				node, _ := m.options.Topology.NodeByName(name)
+				return mockComparingPeer{mockPeer{response: &nodepb.InspectGroupsResponse{
+					Node: node, ExpectsVault: true, Replicas: map[uint32]*nodepb.InspectedReplica{0: replica, 1: replica},
+					VaultPositions: []*nodepb.WitnessedPosition{{Witness: "vault:c"}}, VaultMajorityShards: majorityShards,
+				}}}, nil
+			}
+			plan, err := m.TrustDisks(t.Context(), &tessalyv1.ForceVerificationRequest{AllStores: true, ValidateOnly: true}, "operator:root")
+			require.NoError(t, err)
+			require.Len(t, plan.GetShards(), 1)
+			require.Equal(t, len(majorityShards) == 0, plan.GetVaultUnknown())
+		})
+	}
 }
 
 func TestTrustingEveryStoreMustBeExplicit(t *testing.T) {
