@@ -129,14 +129,10 @@ func compareOffers(left, right *vaultv1.WaitingShard) int {
 // planTransfers returns the waiting shards in ascending order. A copy that does not answer is reported and left out.
 func planTransfers(ctx context.Context, app *application, client *vaultClient, printWarning func(text string),
 ) (transfers []shardTransfer, unreachableStores map[uint32]string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, app.timeout)
-	defer cancel()
 	newest, unreachableStores := map[uint32]shardTransfer{}, map[uint32]string{}
 	offers := map[uint32]map[string]*vaultv1.WaitingShard{}
 	var failure error
-	for index, result := range callVaultCopies(ctx, client, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
-		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, new(vaultv1.ListWaitingShardsRequest))
-	}) {
+	for index, result := range listComparedOffers(ctx, client, app.timeout) {
 		if failure = cmp.Or(failure, result.err); result.err != nil {
 			printWarning(result.err.Error())
 		}
@@ -145,6 +141,12 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient, p
 		}
 		maps.Copy(unreachableStores, result.value.GetUnreachableStores())
 		for _, waiting := range result.value.GetShards() {
+			if waiting.GetLackedOfferTime() != nil {
+				printWarning(describeFork(result.copyName, waiting))
+			}
+			if waiting.GetIsIdleSinceRollback() {
+				continue
+			}
 			if offers[waiting.Shard] == nil {
 				offers[waiting.Shard] = map[string]*vaultv1.WaitingShard{}
 			}

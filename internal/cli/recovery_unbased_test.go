@@ -26,12 +26,16 @@ type mockRecoveryCopy struct {
 	offers        []*vaultv1.WaitingShard
 	listed        *vaultv1.WaitingShard
 	sentSequences []uint64
+	// compared, if set, answers a listing with compared offers.
+	compared *vaultv1.WaitingShard
 }
 
-func (c *mockRecoveryCopy) ListWaitingShards(context.Context, *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
+func (c *mockRecoveryCopy) ListWaitingShards(_ context.Context, request *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.offers) > 0 {
+	if c.compared != nil && len(request.GetComparedOffers()) > 0 {
+		c.listed = c.compared
+	} else if len(c.offers) > 0 {
 		c.listed, c.offers = c.offers[0], c.offers[1:]
 	}
 	return &vaultv1.ListWaitingShardsResponse{Shards: []*vaultv1.WaitingShard{c.listed}}, nil

@@ -18,7 +18,7 @@ func (r *replica) isWithheldFrom(caller pki.Identity) bool {
 	}
 	head, isInOtherEpoch := r.store.copyReports.getHead(caller.Copy, r.shard)
 	hasReportedFork := slices.ContainsFunc(r.store.options.Topology.ListContradictions(r.shard), func(listed *nodepb.Contradiction) bool {
-		return listed.GetWitness() == copyPrincipalPrefix+caller.Name
+		return listed.GetWitness() == logentry.CopyPrincipalPrefix+caller.Name
 	})
 	return !isInOtherEpoch && !hasReportedFork && r.includesPositions([]*logentry.Position{head})
 }

@@ -25,16 +25,13 @@ func (s *Store) identifyCopy(ctx context.Context) (string, error) {
 	return identity.Copy, nil
 }
 
-// copyPrincipalPrefix starts the principal of the entries that merge a vault copy's revocations.
-const copyPrincipalPrefix = "vault:"
-
 // MergeCopyRevocations commits registry.MergeRevocations for the calling vault copy, on the shard's leader.
 func (s *Store) MergeCopyRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
 	copyName, err := s.identifyCopy(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.mergeRevocations(ctx, request, copyPrincipalPrefix+copyName, copyName)
+	return s.mergeRevocations(ctx, request, logentry.CopyPrincipalPrefix+copyName, copyName)
 }
 
 // MergeReplicaRevocations commits registry.MergeRevocations for the calling store, on the shard's leader.

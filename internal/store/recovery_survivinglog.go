@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/raft/multiraft"
@@ -96,7 +95,7 @@ func (b *epochBuilder) hasPassedWithoutWrites(position *logentry.Position) (bool
 			return false, err
 		case entry.GetCommitTime() <= position.GetCommitTime():
 			return entry.GetCommitTime() < position.GetCommitTime(), nil
-		case hasWrite(entry):
+		case entry.HasWrite():
 			return false, nil
 		}
 	}
@@ -134,16 +133,6 @@ func (b *epochBuilder) hasRecordAfter(sequence uint64) (isFound bool, err error)
 		return decodeErr == nil && !isFound && b.store.running.Err() == nil
 	})
 	return isFound, errors.Join(err, decodeErr, b.store.running.Err())
-}
-
-// hasWrite is false for the shard's own entries, and for revocations that a vault copy has sent.
-func hasWrite(entry *logentry.Entry) bool {
-	if principal := entry.GetPrincipal(); principal != "" {
-		return !strings.HasPrefix(principal, copyPrincipalPrefix)
-	}
-	return slices.ContainsFunc(entry.GetOperations(), func(operation *logentry.OperationRecord) bool {
-		return operation.GetType() != logentry.OperationType_OPERATION_TYPE_SWEEP
-	})
 }
 
 // scanBackward yields the entries of log and then the applied ones, newest first, as far as the Raft log has them.

@@ -33,7 +33,7 @@ type recoveryService struct {
 func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
 	total := &vaultv1.ListWaitingShardsResponse{UnreachableStores: map[uint32]string{}}
 	for _, result := range callCopy(ctx, r.server, func() (*vaultv1.ListWaitingShardsResponse, error) {
-		return r.listOwnWaitingShards(ctx), nil
+		return r.listOwnWaitingShards(ctx, request.GetComparedOffers()), nil
 	}, func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.ListWaitingShardsResponse, error) {
 		return vaultv1.NewRecoveryServiceClient(connection).ListWaitingShards(ctx, request)
 	}) {
@@ -46,7 +46,7 @@ func (r *recoveryService) ListWaitingShards(ctx context.Context, request *vaultv
 	return total, nil
 }
 
-func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.ListWaitingShardsResponse {
+func (r *recoveryService) listOwnWaitingShards(ctx context.Context, comparedOffers []*vaultv1.WaitingShard) *vaultv1.ListWaitingShardsResponse {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	response, answers := new(vaultv1.ListWaitingShardsResponse), map[string]*nodepb.ListImportsResponse{}
@@ -57,7 +57,7 @@ func (r *recoveryService) listOwnWaitingShards(ctx context.Context) *vaultv1.Lis
 			listed, err := nodepb.NewRecoveryImportServiceClient(store.RestoreConnection).ListImports(ctx, new(nodepb.ListImportsRequest), grpc.WaitForReady(true))
 			var shards []*vaultv1.WaitingShard
 			if err == nil {
-				shards, err = r.listStoreImports(ctx, store, listed)
+				shards, err = r.listStoreImports(ctx, store, listed, comparedOffers)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -87,7 +87,8 @@ func findUnconfirmedSeeds(answers map[string]*nodepb.ListImportsResponse) map[ui
 }
 
 // listStoreImports returns those of this node's shards for which store waits.
-func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.Store, listed *nodepb.ListImportsResponse) (waiting []*vaultv1.WaitingShard, err error) {
+func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.Store, listed *nodepb.ListImportsResponse, comparedOffers []*vaultv1.WaitingShard,
+) (waiting []*vaultv1.WaitingShard, err error) {
 	if _, expected := r.server.archive.GetIdentity(); len(listed.GetImports()) > 0 && listed.GetShardCount() != expected {
 		return nil, fmt.Errorf("shard_count=%d, expected %d: empty the stores and rebuild with that count", listed.GetShardCount(), expected)
 	}
@@ -102,11 +103,12 @@ func (r *recoveryService) listStoreImports(ctx context.Context, store *ingest.St
 				errs = append(errs, err)
 				continue
 			}
-			waiting = append(waiting, &vaultv1.WaitingShard{
+			offer := &vaultv1.WaitingShard{
 				Shard: pending.GetShard(), Epoch: pending.GetEpoch(), Store: store.Name, StartedBy: pending.GetStartedBy(),
 				Sequence: newest.LastSequence, CommitTime: convertTime(newest.LastTime), StateEpoch: stateEpoch,
 				UnbasedRuns: describeUnbasedRuns(unbased, newest.LastSequence),
-			})
+			}
+			waiting, errs = append(waiting, offer), append(errs, compareOffer(ctx, shard, offer, comparedOffers))
 		}
 	}
 	return waiting, errors.Join(errs...)

@@ -23,9 +23,11 @@ const (
 )
 
 type ListWaitingShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offers of an earlier call to every copy, with which this copy compares its history.
+	ComparedOffers []*WaitingShard `protobuf:"bytes,1,rep,name=compared_offers,json=comparedOffers,proto3" json:"compared_offers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListWaitingShardsRequest) Reset() {
@@ -56,6 +58,13 @@ func (x *ListWaitingShardsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListWaitingShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListWaitingShardsRequest) Descriptor() ([]byte, []int) {
 	return file_api_tessaly_vault_v1_recovery_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ListWaitingShardsRequest) GetComparedOffers() []*WaitingShard {
+	if x != nil {
+		return x.ComparedOffers
+	}
+	return nil
 }
 
 type ListWaitingShardsResponse struct {
@@ -133,9 +142,13 @@ type WaitingShard struct {
 	// The epoch of that state. Absent from an earlier release.
 	StateEpoch *uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3,oneof" json:"state_epoch,omitempty"`
 	// The copy's entries after that state, oldest first. A gap precedes each run.
-	UnbasedRuns   []*UnbasedRun `protobuf:"bytes,8,rep,name=unbased_runs,json=unbasedRuns,proto3" json:"unbased_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnbasedRuns []*UnbasedRun `protobuf:"bytes,8,rep,name=unbased_runs,json=unbasedRuns,proto3" json:"unbased_runs,omitempty"`
+	// Set if the copy has followed stores that were rolled back: the latest commit_time of compared_offers that its history lacks.
+	LackedOfferTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=lacked_offer_time,json=lackedOfferTime,proto3" json:"lacked_offer_time,omitempty"`
+	// The copy's history has no write after lacked_offer_time, only the entries that a shard adds by itself.
+	IsIdleSinceRollback bool `protobuf:"varint,10,opt,name=is_idle_since_rollback,json=isIdleSinceRollback,proto3" json:"is_idle_since_rollback,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WaitingShard) Reset() {
@@ -222,6 +235,20 @@ func (x *WaitingShard) GetUnbasedRuns() []*UnbasedRun {
 		return x.UnbasedRuns
 	}
 	return nil
+}
+
+func (x *WaitingShard) GetLackedOfferTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LackedOfferTime
+	}
+	return nil
+}
+
+func (x *WaitingShard) GetIsIdleSinceRollback() bool {
+	if x != nil {
+		return x.IsIdleSinceRollback
+	}
+	return false
 }
 
 // UnbasedRun is the archived entries in (after_sequence, last_sequence], for which a copy has no earlier state.
@@ -421,15 +448,16 @@ var File_api_tessaly_vault_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"#api/tessaly/vault/v1/recovery.proto\x12\x10tessaly.vault.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1a\n" +
-	"\x18ListWaitingShardsRequest\"\xa8\x02\n" +
+	"#api/tessaly/vault/v1/recovery.proto\x12\x10tessaly.vault.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"c\n" +
+	"\x18ListWaitingShardsRequest\x12G\n" +
+	"\x0fcompared_offers\x18\x01 \x03(\v2\x1e.tessaly.vault.v1.WaitingShardR\x0ecomparedOffers\"\xa8\x02\n" +
 	"\x19ListWaitingShardsResponse\x126\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1e.tessaly.vault.v1.WaitingShardR\x06shards\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12q\n" +
 	"\x12unreachable_stores\x18\x03 \x03(\v2B.tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntryR\x11unreachableStores\x1aD\n" +
 	"\x16UnreachableStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x03\n" +
 	"\fWaitingShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -441,7 +469,10 @@ const file_api_tessaly_vault_v1_recovery_proto_rawDesc = "" +
 	"commitTime\x12$\n" +
 	"\vstate_epoch\x18\a \x01(\x04H\x00R\n" +
 	"stateEpoch\x88\x01\x01\x12?\n" +
-	"\funbased_runs\x18\b \x03(\v2\x1c.tessaly.vault.v1.UnbasedRunR\vunbasedRunsB\x0e\n" +
+	"\funbased_runs\x18\b \x03(\v2\x1c.tessaly.vault.v1.UnbasedRunR\vunbasedRuns\x12F\n" +
+	"\x11lacked_offer_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x0flackedOfferTime\x123\n" +
+	"\x16is_idle_since_rollback\x18\n" +
+	" \x01(\bR\x13isIdleSinceRollbackB\x0e\n" +
 	"\f_state_epoch\"\x91\x01\n" +
 	"\n" +
 	"UnbasedRun\x12%\n" +
@@ -485,22 +516,24 @@ var file_api_tessaly_vault_v1_recovery_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),     // 7: google.protobuf.Timestamp
 }
 var file_api_tessaly_vault_v1_recovery_proto_depIdxs = []int32{
-	2, // 0: tessaly.vault.v1.ListWaitingShardsResponse.shards:type_name -> tessaly.vault.v1.WaitingShard
-	6, // 1: tessaly.vault.v1.ListWaitingShardsResponse.unreachable_stores:type_name -> tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
-	7, // 2: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
-	3, // 3: tessaly.vault.v1.WaitingShard.unbased_runs:type_name -> tessaly.vault.v1.UnbasedRun
-	7, // 4: tessaly.vault.v1.UnbasedRun.last_time:type_name -> google.protobuf.Timestamp
-	7, // 5: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
-	7, // 6: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
-	0, // 7: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
-	4, // 8: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
-	1, // 9: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
-	5, // 10: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: tessaly.vault.v1.ListWaitingShardsRequest.compared_offers:type_name -> tessaly.vault.v1.WaitingShard
+	2,  // 1: tessaly.vault.v1.ListWaitingShardsResponse.shards:type_name -> tessaly.vault.v1.WaitingShard
+	6,  // 2: tessaly.vault.v1.ListWaitingShardsResponse.unreachable_stores:type_name -> tessaly.vault.v1.ListWaitingShardsResponse.UnreachableStoresEntry
+	7,  // 3: tessaly.vault.v1.WaitingShard.commit_time:type_name -> google.protobuf.Timestamp
+	3,  // 4: tessaly.vault.v1.WaitingShard.unbased_runs:type_name -> tessaly.vault.v1.UnbasedRun
+	7,  // 5: tessaly.vault.v1.WaitingShard.lacked_offer_time:type_name -> google.protobuf.Timestamp
+	7,  // 6: tessaly.vault.v1.UnbasedRun.last_time:type_name -> google.protobuf.Timestamp
+	7,  // 7: tessaly.vault.v1.SendShardResponse.missing_since:type_name -> google.protobuf.Timestamp
+	7,  // 8: tessaly.vault.v1.SendShardResponse.missing_until:type_name -> google.protobuf.Timestamp
+	0,  // 9: tessaly.vault.v1.RecoveryService.ListWaitingShards:input_type -> tessaly.vault.v1.ListWaitingShardsRequest
+	4,  // 10: tessaly.vault.v1.RecoveryService.SendShard:input_type -> tessaly.vault.v1.SendShardRequest
+	1,  // 11: tessaly.vault.v1.RecoveryService.ListWaitingShards:output_type -> tessaly.vault.v1.ListWaitingShardsResponse
+	5,  // 12: tessaly.vault.v1.RecoveryService.SendShard:output_type -> tessaly.vault.v1.SendShardResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_tessaly_vault_v1_recovery_proto_init() }
