@@ -525,8 +525,10 @@ type PendingRecovery struct {
 	RequiresNewestLog bool `protobuf:"varint,4,opt,name=requires_newest_log,json=requiresNewestLog,proto3" json:"requires_newest_log,omitempty"`
 	// The earliest Contradiction.commit_time of the group, or zero.
 	ContradictedTime int64 `protobuf:"varint,5,opt,name=contradicted_time,json=contradictedTime,proto3" json:"contradicted_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The epoch that the operator started, if the stores have since replaced its seed. Otherwise zero.
+	OperatorEpoch uint64 `protobuf:"varint,6,opt,name=operator_epoch,json=operatorEpoch,proto3" json:"operator_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingRecovery) Reset() {
@@ -590,6 +592,13 @@ func (x *PendingRecovery) GetRequiresNewestLog() bool {
 func (x *PendingRecovery) GetContradictedTime() int64 {
 	if x != nil {
 		return x.ContradictedTime
+	}
+	return 0
+}
+
+func (x *PendingRecovery) GetOperatorEpoch() uint64 {
+	if x != nil {
+		return x.OperatorEpoch
 	}
 	return 0
 }
@@ -777,14 +786,15 @@ const file_internal_nodepb_topology_proto_rawDesc = "" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12.\n" +
 	"\x13bootstrap_store_ids\x18\x02 \x03(\x06R\x11bootstrapStoreIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12<\n" +
-	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"\xca\x01\n" +
+	"\brecovery\x18\x04 \x01(\v2 .tessaly.node.v1.PendingRecoveryR\brecovery\"\xf1\x01\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\fawaits_vault\x18\x01 \x01(\bR\vawaitsVault\x12\x1d\n" +
 	"\n" +
 	"started_by\x18\x02 \x01(\tR\tstartedBy\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12.\n" +
 	"\x13requires_newest_log\x18\x04 \x01(\bR\x11requiresNewestLog\x12+\n" +
-	"\x11contradicted_time\x18\x05 \x01(\x03R\x10contradictedTime\"\x9e\x01\n" +
+	"\x11contradicted_time\x18\x05 \x01(\x03R\x10contradictedTime\x12%\n" +
+	"\x0eoperator_epoch\x18\x06 \x01(\x04R\roperatorEpoch\"\x9e\x01\n" +
 	"\rContradiction\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

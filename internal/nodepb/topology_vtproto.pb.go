@@ -521,6 +521,11 @@ func (m *PendingRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OperatorEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperatorEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ContradictedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContradictedTime))
 		i--
@@ -887,6 +892,9 @@ func (m *PendingRecovery) SizeVT() (n int) {
 	}
 	if m.ContradictedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContradictedTime))
+	}
+	if m.OperatorEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperatorEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2562,6 +2570,25 @@ func (m *PendingRecovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContradictedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorEpoch", wireType)
+			}
+			m.OperatorEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4499,6 +4526,25 @@ func (m *PendingRecovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContradictedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorEpoch", wireType)
+			}
+			m.OperatorEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -173,14 +173,16 @@ func (r *replica) runColdStartWait(wait *coldStartWait) {
 	}
 }
 
-// recordFoundedEpoch exempts the first voters of an epoch, whose history an operator has just chosen.
+// recordFoundedEpoch exempts the first voters of an epoch, whose history an operator has just chosen. A backup from a pending recovery
+// finds the same plan on its disk or on another store's, so the process must have been running when the operator made it.
 func (r *replica) recordFoundedEpoch(wait *coldStartWait) {
 	shards := r.store.options.Topology.Get().GetShards()
 	if int(r.shard) >= len(shards) {
 		return
 	}
 	placed := shards[r.shard]
-	if placed.GetRecovery() != nil && slices.Contains(placed.GetBootstrapStoreIds(), r.store.id) && r.committed.Load().GetIndex() <= placed.GetEpoch() {
+	if placed.GetRecovery() != nil && slices.Contains(placed.GetBootstrapStoreIds(), r.store.id) && r.committed.Load().GetIndex() <= placed.GetEpoch() &&
+		r.store.hasRunSinceEpoch(cmp.Or(placed.GetRecovery().GetOperatorEpoch(), placed.GetEpoch())) {
 		wait.foundedEpoch = placed.GetEpoch()
 	}
 }

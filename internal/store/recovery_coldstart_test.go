@@ -10,11 +10,13 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessaly/registry/internal/base/clock"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/pki"
 	"github.com/tessaly/registry/internal/raft/multiraft"
+	"github.com/tessaly/registry/internal/topology"
 )
 
 // testProbeTime precedes every wait that a store starts, so only the waits of requireWaitReason count the peer reports.
@@ -167,6 +169,7 @@ func TestColdStartRuleForTheVault(t *testing.T) {
 	checkCount.Store(1 << 30)
 	leader.reportHead("b", c.archived)
 	leader.requireWaitReason(WaitForVaultMajority, 0, "minority of the copies")
+	require.Empty(t, leader.store.ListVaultMajorityShards())
 	leader.reportHead("a", c.lost)
 	leader.requireWaitReason(WaitForArchivedEntries, 0, "head that the leader has passed")
 	leader.reportHead("a", &logentry.Position{Sequence: 1 << 20, Hash: c.lost.GetHash()})
@@ -297,6 +300,34 @@ func TestColdStartRuleForABootstrap(t *testing.T) {
 	node.requireWaitReason(WaitForArchivedEntries, 0, "backup from before the bootstrap")
 }
 
+// A backup from a pending recovery has the plan on its disk, or receives it from another backup.
+func TestColdStartRuleForTheFirstVotersOfAnEpoch(t *testing.T) {
+	t.Parallel()
+	now := new(clock.Clock)
+	planTime := time.Unix(0, now.UnixNano()).Add(-time.Hour)
+	epoch := uint64(planTime.UnixMicro())
+	for name, test := range map[string]struct {
+		runDuration                 time.Duration
+		startVersion, operatorEpoch uint64
+		isExempt                    bool
+	}{
+		"has run since the plan":            {runDuration: 2 * time.Hour, startVersion: 1, isExempt: true},
+		"has started with the plan":         {runDuration: 2 * time.Hour, startVersion: epoch},
+		"has received an earlier plan":      {runDuration: time.Minute, startVersion: 1},
+		"has seen only a change of seeds":   {runDuration: 2 * time.Hour, startVersion: 1, operatorEpoch: uint64(planTime.Add(-2 * time.Hour).UnixMicro())},
+		"has run since the operator's plan": {runDuration: 2 * time.Hour, startVersion: 1, operatorEpoch: epoch - 1, isExempt: true},
+	} {
+		s := &Store{id: 1, options: Options{Clock: now, MajorityTime: clock.NewMajority(now), Topology: topology.NewCache()}}
+		require.NoError(t, s.options.Topology.Update(&nodepb.Topology{Version: epoch, ShardCount: 1, Shards: []*nodepb.GroupPlacement{
+			{Epoch: epoch, BootstrapStoreIds: []uint64{s.id}, Recovery: &nodepb.PendingRecovery{OperatorEpoch: test.operatorEpoch}},
+		}}))
+		s.timeGaps.runStart.Store(&runStart{monotonicTime: now.Monotonic() - test.runDuration, topologyVersion: test.startVersion})
+		wait := new(coldStartWait)
+		(&replica{store: s}).recordFoundedEpoch(wait)
+		require.Equal(t, test.isExempt, wait.foundedEpoch == epoch, "rule 18: a store that %s", name)
+	}
+}
+
 func TestColdStartRuleForTheFeed(t *testing.T) {
 	t.Parallel()
 	c := startColdCluster(t)
@@ -353,6 +384,7 @@ func TestColdStartRuleForAGapInTime(t *testing.T) {
 	c.rebootAll()
 	node := c.listOtherNodes(c.waitForLeader(0))[0]
 	node.endWait(c.archived)
+	startBeforeGap := node.store.timeGaps.runStart.Load()
 	// The lock keeps the store from handling the gap.
 	node.store.copyReports.mutex.Lock()
 	node.clock.SetOffset(time.Minute)
@@ -363,6 +395,7 @@ func TestColdStartRuleForAGapInTime(t *testing.T) {
 	require.Zero(t, conditionVersion)
 	waitUntil(t, "the gap is handled", func() bool { return !node.store.hasTimeGap() })
 	require.True(t, node.store.isInColdStartWait(0), "rule 18: gap")
+	require.NotSame(t, startBeforeGap, node.store.timeGaps.runStart.Load(), "rule 18: recovery from before a gap")
 	wait := node.store.getReplica(0).coldStartWait.Load()
 	waitUntil(t, "the wait is evaluated", func() bool { return wait.reason.Load() != 0 })
 

@@ -47,6 +47,8 @@ func TestHistoryTestsDetectRemovedRules(t *testing.T) {
 		{"ColdStartRuleForAWithdrawal", "report from before a withdrawal", source, "shard == r.shard", false},
 		{"ColdStartRuleForAWithdrawal", "voters after a withdrawal", source, "wait.cause == causeWithdrawal", false},
 		{"ColdStartRuleForABootstrap", "backup from before the bootstrap", source, "r.store.hasWitnessedBootstrap()", true},
+		{"ColdStartRuleForTheFirstVoters", "plan from the disk", "recovery_timegap.go", "start.topologyVersion >= epoch", false},
+		{"ColdStartRuleForTheFirstVoters", "plan from another backup", "recovery_timegap.go", "s.options.Clock.Monotonic()-start.monotonicTime+epochTimeTolerance >= epochAge", true},
 		{"ColdStartRuleForTheFeed", "entries for a lagging copy", "feed_stream.go", "f.cursor.replica.isWithheldFrom(f.caller)", false},
 		{"ColdStartRuleForTheFeed", "image for a lagging copy", "feed_service.go", "found.isWithheldFrom(caller)", false},
 		{"ColdStartRuleForTheFeed", "feed of a lagging voter", "recovery_coldstartfeed.go", "r.hasWaitingPeer()", false},

@@ -11,6 +11,8 @@ import (
 const (
 	minTimeGap           = 3 * time.Second
 	timeGapCheckInterval = 100 * time.Millisecond
+	// epochTimeTolerance covers the skew between this store and the node that has chosen an epoch. No epoch serves that soon.
+	epochTimeTolerance = time.Second
 )
 
 // timeGapDetector is safe for concurrent use.
@@ -19,6 +21,25 @@ type timeGapDetector struct {
 	checkTime atomic.Int64
 	// checkCount counts the checks, and so does not grow during a pause.
 	checkCount atomic.Int64
+	// runStart is nil until the first check.
+	runStart atomic.Pointer[runStart]
+}
+
+// runStart describes the start of the process, or the end of its last gap. It is immutable.
+type runStart struct {
+	monotonicTime   time.Duration
+	topologyVersion uint64
+}
+
+// hasRunSinceEpoch reports whether the process has run without a gap since a node chose epoch, which is a topology version and
+// a Unix time in microseconds. The version needs no clock, but the store may have received it from a backup.
+func (s *Store) hasRunSinceEpoch(epoch uint64) bool {
+	start := s.timeGaps.runStart.Load()
+	if start == nil || start.topologyVersion >= epoch {
+		return false
+	}
+	epochAge := time.Duration(s.options.MajorityTime.ReadForWrites().Earliest - time.UnixMicro(int64(epoch)).UnixNano())
+	return s.options.Clock.Monotonic()-start.monotonicTime+epochTimeTolerance >= epochAge
 }
 
 // hasTimeGap is true from a gap until checkTimeGap has handled it. Every answer reads it, so none precedes that.
@@ -45,7 +66,11 @@ func (s *Store) runTimeGapChecks() {
 
 func (s *Store) checkTimeGap() {
 	now := s.options.Clock.UnixNano()
-	if s.timeGaps.endsGap(now) {
+	isGap := s.timeGaps.endsGap(now)
+	if isGap || s.timeGaps.runStart.Load() == nil {
+		s.timeGaps.runStart.Store(&runStart{monotonicTime: s.options.Clock.Monotonic(), topologyVersion: s.options.Topology.Get().GetVersion()})
+	}
+	if isGap {
 		s.copyReports.expireHeads(func(uint32) bool { return true })
 		for _, r := range s.listReplicas() {
 			r.startColdStartWait(causeTimeGap)

@@ -39,6 +39,7 @@ type LostGroup struct {
 	// The remaining fields are those of nodepb.PendingRecovery.
 	AwaitsVault, IsTrusted, RequiresNewestLog bool
 	ContradictedTime                          int64
+	OperatorEpoch                             uint64
 }
 
 // listKeptStores returns the survivor, and then the holders that are not draining. Whether a holder's replica stays is decided
@@ -113,6 +114,7 @@ func PlanRecovery(current *nodepb.Topology, recovery Recovery) (*nodepb.Topology
 		placed.Epoch = recovery.Epoch
 		placed.Recovery = &nodepb.PendingRecovery{
 			AwaitsVault: lost.AwaitsVault, Trusted: lost.IsTrusted, RequiresNewestLog: lost.RequiresNewestLog, ContradictedTime: lost.ContradictedTime, StartedBy: recovery.StartedBy,
+			OperatorEpoch: lost.OperatorEpoch,
 		}
 	}
 	return next, nil

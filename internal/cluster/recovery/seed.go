@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -80,7 +81,7 @@ func (m *Manager) replaceSeeds(ctx context.Context, stores *assessment) error {
 			pending, survivor := placed.Recovery, a.answers.findSurvivor(group)
 			recovery.StartedBy, recovery.Groups[group] = pending.StartedBy, placement.LostGroup{
 				SurvivorID: survivor.Node.StoreId, AwaitsVault: pending.AwaitsVault, RequiresNewestLog: pending.RequiresNewestLog,
-				IsTrusted: pending.Trusted,
+				IsTrusted: pending.Trusted, OperatorEpoch: cmp.Or(pending.OperatorEpoch, placed.Epoch),
 			}
 		}
 	}
