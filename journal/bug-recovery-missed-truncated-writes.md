@@ -19,7 +19,7 @@ The revocations were not lost, and the test now asserts that. The store saves it
 
 **Test.** The cases `later written`, `later issued` and `later revoked` of `TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites`. The first failed before the fix.
 
-**Cost.** Only this kind of recovery scans. Without a match, that took 0.08 s for 200,000 tokens and 1.0 s for 2 million, in one run each on a busy machine. No timeout covers the scan.
+**Cost.** Only a recovery of a shard that may have been rolled back scans. That took 0.08 s for 200,000 tokens and 1.0 s for 2 million, in one run each on a busy machine. No timeout covers the scan.
 
 **What remains.** Two histories with writes cannot both continue. The scan does not see a deletion, so a history whose only truncated writes are deletions and revocations gives way to the vault's. Its deletions are then
 in the interval that the operator must repeat.

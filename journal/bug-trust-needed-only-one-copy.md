@@ -8,6 +8,7 @@ The last store then ended the quarantine, and the token was valid, in 2 of 2 run
 **Cause.** The command asked for a majority of the copies only through the cold-start wait, which an unverified replica has not reached. Otherwise any report since a store's start sufficed. The new epoch has no wait.
 
 **Fix.** Each trusted shard needs a store to which a majority of the copies has reported it within 7 s. Older reports do not count, because a voter that kept running but was cut off has those too.
+The first version also refused a shard that one copy had contradicted, and failed a test. Such a shard is exempt, because its acceptance waits for the copies.
 
 **Test.** `TestTrustingDisksBesideAnAbsentStoreNeedsAMajorityOfTheCopies`. The case on real processes is now refused.
 

@@ -915,6 +915,8 @@ type InspectedReplica struct {
 	RemainingSealLifetime int64 `protobuf:"varint,21,opt,name=remaining_seal_lifetime,json=remainingSealLifetime,proto3" json:"remaining_seal_lifetime,omitempty"`
 	// The active limits that the store holds, by sender.
 	WitnessLimits map[uint64]*WitnessLimit `protobuf:"bytes,22,rep,name=witness_limits,json=witnessLimits,proto3" json:"witness_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The replica has not ended a cold-start wait since it was last verified without a mark or seal, or since a gap in time.
+	Uncompared    bool `protobuf:"varint,23,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1061,13 @@ func (x *InspectedReplica) GetWitnessLimits() map[uint64]*WitnessLimit {
 		return x.WitnessLimits
 	}
 	return nil
+}
+
+func (x *InspectedReplica) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
 }
 
 type ReplaceTopologyRequest struct {
@@ -1722,7 +1731,9 @@ type MergeRevocationsRequest struct {
 	// The caller reaches no leader, so the called store sends the request to the one that it knows.
 	NeedsRelay bool `protobuf:"varint,11,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
 	// The name of that caller, in the relayed request.
-	RelayedFor    string `protobuf:"bytes,12,opt,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
+	RelayedFor string `protobuf:"bytes,12,opt,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
+	// The ends of the caller's committed histories. It sends them first, because the result says which writes may be lost.
+	CommittedEnds []*logentry.Position `protobuf:"bytes,13,rep,name=committed_ends,json=committedEnds,proto3" json:"committed_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1845,13 @@ func (x *MergeRevocationsRequest) GetRelayedFor() string {
 	return ""
 }
 
+func (x *MergeRevocationsRequest) GetCommittedEnds() []*logentry.Position {
+	if x != nil {
+		return x.CommittedEnds
+	}
+	return nil
+}
+
 var File_internal_nodepb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_nodepb_recovery_proto_rawDesc = "" +
@@ -1912,7 +1930,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\"d\n" +
 	"\x16ReadEpochStartResponse\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.tessaly.logentry.v1.EntryR\aentries\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xe2\x05\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x82\x06\n" +
 	"\x10InspectedReplica\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x1a\n" +
 	"\bverified\x18\x02 \x01(\bR\bverified\x12\x12\n" +
@@ -1934,7 +1952,10 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\x0elog_unreadable\x18\r \x01(\bR\rlogUnreadable\x12&\n" +
 	"\x0fseal_witness_id\x18\x14 \x01(\x06R\rsealWitnessId\x126\n" +
 	"\x17remaining_seal_lifetime\x18\x15 \x01(\x03R\x15remainingSealLifetime\x12[\n" +
-	"\x0ewitness_limits\x18\x16 \x03(\v24.tessaly.node.v1.InspectedReplica.WitnessLimitsEntryR\rwitnessLimits\x1a_\n" +
+	"\x0ewitness_limits\x18\x16 \x03(\v24.tessaly.node.v1.InspectedReplica.WitnessLimitsEntryR\rwitnessLimits\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\x17 \x01(\bR\n" +
+	"uncompared\x1a_\n" +
 	"\x12WitnessLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tessaly.node.v1.WitnessLimitR\x05value:\x028\x01\"\xb6\x01\n" +
@@ -1989,7 +2010,7 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\fformat_level\x18\a \x01(\rR\vformatLevelB\x0e\n" +
 	"\f_state_epoch\"S\n" +
 	"\x13ImportShardResponse\x12<\n" +
-	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\xc7\x03\n" +
+	"\brecovery\x18\x01 \x01(\v2 .tessaly.logentry.v1.RecoveryRowR\brecovery\"\x8d\x04\n" +
 	"\x17MergeRevocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -2004,7 +2025,8 @@ const file_internal_nodepb_recovery_proto_rawDesc = "" +
 	"\vneeds_relay\x18\v \x01(\bR\n" +
 	"needsRelay\x12\x1f\n" +
 	"\vrelayed_for\x18\f \x01(\tR\n" +
-	"relayedForJ\x04\b\n" +
+	"relayedFor\x12D\n" +
+	"\x0ecommitted_ends\x18\r \x03(\v2\x1d.tessaly.logentry.v1.PositionR\rcommittedEndsJ\x04\b\n" +
 	"\x10\v2\x86\a\n" +
 	"\x13RecoveryPeerService\x12^\n" +
 	"\rInspectGroups\x12%.tessaly.node.v1.InspectGroupsRequest\x1a&.tessaly.node.v1.InspectGroupsResponse\x12a\n" +
@@ -2111,39 +2133,40 @@ var file_internal_nodepb_recovery_proto_depIdxs = []int32{
 	41, // 27: tessaly.node.v1.ImportShardResponse.recovery:type_name -> tessaly.logentry.v1.RecoveryRow
 	40, // 28: tessaly.node.v1.MergeRevocationsRequest.revocations:type_name -> tessaly.logentry.v1.Row
 	42, // 29: tessaly.node.v1.MergeRevocationsRequest.replica_end:type_name -> tessaly.logentry.v1.HistoryEnd
-	14, // 30: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
-	3,  // 31: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
-	2,  // 32: tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntry.value:type_name -> tessaly.node.v1.CopyList
-	43, // 33: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
-	0,  // 34: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
-	8,  // 35: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
-	12, // 36: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
-	15, // 37: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
-	17, // 38: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
-	4,  // 39: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
-	18, // 40: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
-	19, // 41: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
-	26, // 42: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	20, // 43: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
-	23, // 44: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
-	26, // 45: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
-	1,  // 46: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
-	11, // 47: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
-	13, // 48: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
-	16, // 49: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
-	40, // 50: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
-	6,  // 51: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
-	41, // 52: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
-	41, // 53: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
-	41, // 54: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	21, // 55: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
-	25, // 56: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
-	41, // 57: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
-	46, // [46:58] is the sub-list for method output_type
-	34, // [34:46] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	35, // 30: tessaly.node.v1.MergeRevocationsRequest.committed_ends:type_name -> tessaly.logentry.v1.Position
+	14, // 31: tessaly.node.v1.InspectGroupsResponse.ReplicasEntry.value:type_name -> tessaly.node.v1.InspectedReplica
+	3,  // 32: tessaly.node.v1.InspectGroupsResponse.SeededEpochsEntry.value:type_name -> tessaly.node.v1.SeededEpoch
+	2,  // 33: tessaly.node.v1.InspectGroupsResponse.SilentCopiesEntry.value:type_name -> tessaly.node.v1.CopyList
+	43, // 34: tessaly.node.v1.InspectedReplica.WitnessLimitsEntry.value:type_name -> tessaly.node.v1.WitnessLimit
+	0,  // 35: tessaly.node.v1.RecoveryPeerService.InspectGroups:input_type -> tessaly.node.v1.InspectGroupsRequest
+	8,  // 36: tessaly.node.v1.RecoveryPeerService.CompareHistory:input_type -> tessaly.node.v1.CompareHistoryRequest
+	12, // 37: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:input_type -> tessaly.node.v1.ReadEpochStartRequest
+	15, // 38: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:input_type -> tessaly.node.v1.ReplaceTopologyRequest
+	17, // 39: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:input_type -> tessaly.node.v1.ReadSharedRevocationsRequest
+	4,  // 40: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:input_type -> tessaly.node.v1.RunSharedMergeRequest
+	18, // 41: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:input_type -> tessaly.node.v1.GetShardRecoveryRequest
+	19, // 42: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:input_type -> tessaly.node.v1.AcceptShardLossRequest
+	26, // 43: tessaly.node.v1.RecoveryPeerService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	20, // 44: tessaly.node.v1.RecoveryImportService.ListImports:input_type -> tessaly.node.v1.ListImportsRequest
+	23, // 45: tessaly.node.v1.RecoveryImportService.ImportShard:input_type -> tessaly.node.v1.ImportShardRequest
+	26, // 46: tessaly.node.v1.RecoveryImportService.MergeRevocations:input_type -> tessaly.node.v1.MergeRevocationsRequest
+	1,  // 47: tessaly.node.v1.RecoveryPeerService.InspectGroups:output_type -> tessaly.node.v1.InspectGroupsResponse
+	11, // 48: tessaly.node.v1.RecoveryPeerService.CompareHistory:output_type -> tessaly.node.v1.CompareHistoryResponse
+	13, // 49: tessaly.node.v1.RecoveryPeerService.ReadEpochStart:output_type -> tessaly.node.v1.ReadEpochStartResponse
+	16, // 50: tessaly.node.v1.RecoveryPeerService.ReplaceTopology:output_type -> tessaly.node.v1.ReplaceTopologyResponse
+	40, // 51: tessaly.node.v1.RecoveryPeerService.ReadSharedRevocations:output_type -> tessaly.logentry.v1.Row
+	6,  // 52: tessaly.node.v1.RecoveryPeerService.RunSharedMerge:output_type -> tessaly.node.v1.RunSharedMergeResponse
+	41, // 53: tessaly.node.v1.RecoveryPeerService.GetShardRecovery:output_type -> tessaly.logentry.v1.RecoveryRow
+	41, // 54: tessaly.node.v1.RecoveryPeerService.AcceptShardLoss:output_type -> tessaly.logentry.v1.RecoveryRow
+	41, // 55: tessaly.node.v1.RecoveryPeerService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	21, // 56: tessaly.node.v1.RecoveryImportService.ListImports:output_type -> tessaly.node.v1.ListImportsResponse
+	25, // 57: tessaly.node.v1.RecoveryImportService.ImportShard:output_type -> tessaly.node.v1.ImportShardResponse
+	41, // 58: tessaly.node.v1.RecoveryImportService.MergeRevocations:output_type -> tessaly.logentry.v1.RecoveryRow
+	47, // [47:59] is the sub-list for method output_type
+	35, // [35:47] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodepb_recovery_proto_init() }

@@ -76,7 +76,8 @@ func (r *replica) writeCheckpoint(directory string, log *survivingLog) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(saved.Write(r.shard, log.entries, &storepb.AppliedState{Index: inspected.GetLastIndex(), RaftState: raftState, Position: log.last}), saved.Close())
+	state := &storepb.AppliedState{Index: inspected.GetLastIndex(), RaftState: raftState, Position: log.last, CommittedPosition: log.committed}
+	return errors.Join(saved.Write(r.shard, log.entries, state), saved.Close())
 }
 
 func (s *Store) openAbandonedDatabase(directory string) (*statedb.DB, error) {

@@ -69,8 +69,8 @@ func (s *Store) MergeAbandonedReplica(replica UnmergedReplica, merge MergeFunc) 
 		}
 		return row, err
 	}
-	recovery, err := mergeIntoEpoch(new(nodepb.MergeRevocationsRequest))
-	if err != nil {
+	// The database is opened only once the leader answers.
+	if _, err := mergeIntoEpoch(new(nodepb.MergeRevocationsRequest)); err != nil {
 		return err
 	}
 	db, err := s.openAbandonedDatabase(replica.Directory)
@@ -79,7 +79,7 @@ func (s *Store) MergeAbandonedReplica(replica UnmergedReplica, merge MergeFunc) 
 	}
 	view, err := db.NewView(replica.Shard)
 	if err == nil {
-		err = mergeView(view, recovery, mergeIntoEpoch)
+		err = mergeView(view, mergeIntoEpoch)
 		view.Close()
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
@@ -88,8 +88,13 @@ func (s *Store) MergeAbandonedReplica(replica UnmergedReplica, merge MergeFunc) 
 	return writeFileDurably(s.options.FS, s.locateMergedFile(replica), nil)
 }
 
-func mergeView(view *statedb.View, recovery *logentry.RecoveryRow, merge MergeFunc) error {
+func mergeView(view *statedb.View, merge MergeFunc) error {
 	end, err := readHistoryEnd(view)
+	if err != nil {
+		return err
+	}
+	committed := &logentry.Position{Sequence: end.GetCommittedSequence(), CommitTime: end.GetCommittedTime()}
+	recovery, err := merge(&nodepb.MergeRevocationsRequest{CommittedEnds: []*logentry.Position{committed}})
 	if err != nil {
 		return err
 	}
@@ -165,7 +170,10 @@ func readHistoryEnd(view *statedb.View) (*logentry.HistoryEnd, error) {
 		}
 	}
 	recovery, err := registry.ReadRecovery(view)
-	return &logentry.HistoryEnd{Epoch: recovery.GetEpoch(), Position: state.GetPosition(), LastTerm: raftState.Term, LastIndex: state.GetIndex()}, err
+	return &logentry.HistoryEnd{
+		Epoch: recovery.GetEpoch(), Position: state.GetPosition(), LastTerm: raftState.Term, LastIndex: state.GetIndex(),
+		CommittedSequence: state.GetCommittedPosition().GetSequence(), CommittedTime: state.GetCommittedPosition().GetCommitTime(),
+	}, err
 }
 
 // mergeRows sends every row of one kind, in batches.

@@ -64,11 +64,7 @@ func (b *epochBuilder) recordDivergence(own *logentry.HistoryEnd) (sharedTime in
 		return shared.GetCommitTime(), nil
 	}
 	if shared.GetCommitTime() >= b.ContradictedTime {
-		value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
-		if err != nil {
-			return 0, err
-		}
-		row, err := decodeDiscontinuities(value)
+		row, err := b.readOwnDiscontinuities()
 		if err != nil {
 			return 0, err
 		}
@@ -76,4 +72,28 @@ func (b *epochBuilder) recordDivergence(own *logentry.HistoryEnd) (sharedTime in
 	}
 	b.recovery.SourceEnd.DivergedSequence = shared.GetSequence() + 1
 	return shared.GetCommitTime(), nil
+}
+
+// findEarliestRollbackTime returns the earliest time to which the store's history may have been rolled back without a write since,
+// or at most sharedTime. A shard commits idle entries during its cold-start wait, so their times prove nothing.
+func (b *epochBuilder) findEarliestRollbackTime(sharedTime int64) (int64, error) {
+	lastWrite, err := b.findLastWrite()
+	if err != nil {
+		return 0, err
+	}
+	row, err := b.readOwnDiscontinuities()
+	for _, listed := range row.GetDiscontinuities() {
+		if listed.GetSequence() > lastWrite {
+			sharedTime = min(sharedTime, listed.GetPreviousCommitTime())
+		}
+	}
+	return sharedTime, err
+}
+
+func (b *epochBuilder) readOwnDiscontinuities() (*logentry.DiscontinuitiesRow, error) {
+	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
+	if err != nil {
+		return nil, err
+	}
+	return decodeDiscontinuities(value)
 }

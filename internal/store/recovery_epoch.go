@@ -34,6 +34,8 @@ type EpochStart struct {
 	UnconfirmedVoters []uint64
 	// ContradictedTime is that of nodepb.PendingRecovery.
 	ContradictedTime int64
+	// MayBeRolledBack is set if a replica of the shard has not ended its cold-start wait.
+	MayBeRolledBack bool
 	// KeepTransition, if set, receives the transition if the store's own state is used. It suits the voters whose logs
 	// reach ShortestLogIndex.
 	KeepTransition   func(*EpochTransition)
@@ -245,7 +247,11 @@ func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
 	if err != nil {
 		return err
 	}
-	if b.recovery.MissingSince, err = b.recordDivergence(end); err != nil {
+	b.recovery.MissingSince, err = b.recordDivergence(end)
+	if err == nil && b.MayBeRolledBack && b.ContradictedTime == 0 {
+		b.recovery.MissingSince, err = b.findEarliestRollbackTime(b.recovery.GetMissingSince())
+	}
+	if err != nil {
 		return err
 	}
 	first := new(logentry.Entry)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -224,11 +225,12 @@ func TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites(t *testing.T) {
 				head = &logentry.Position{Sequence: head.GetSequence() + 1, CommitTime: head.GetCommitTime() + 1, Hash: []byte("lost")}
 			}
 			for index := range 5 {
-				_, err := survivor.store.Submit(newContext(t), 0, Task{Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
-					return registry.Outcome{}, nil
-				}})
-				require.NoError(t, err)
+				survivor.commitOperations("")
 				switch {
+				case index == 0:
+					// A waiting shard commits these too.
+					survivor.commitOperations("store:c1", logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN)
+					survivor.commitOperations("operator:root", logentry.OperationType_OPERATION_TYPE_ACCEPT_LOSS)
 				case index != 2:
 				case test.hasLaterWrite:
 					survivor.write(buildCreateAccount("later", nil))
@@ -269,7 +271,11 @@ func countMergedTokenRevocations(t *testing.T, store *Store, recovery *logentry.
 	replicas, err := store.ListUnmergedReplicas()
 	require.NoError(t, err)
 	require.Len(t, replicas, 1)
+	hasCommittedEnd := false
 	require.NoError(t, store.MergeAbandonedReplica(replicas[0], func(request *nodepb.MergeRevocationsRequest) (*logentry.RecoveryRow, error) {
+		for _, end := range request.GetCommittedEnds() {
+			hasCommittedEnd = end.GetSequence() > 0 && end.GetCommitTime() > 0
+		}
 		for _, row := range request.GetRevocations() {
 			if logentry.KindOf(row.GetKey()) == logentry.KindTokenRevocation {
 				count++
@@ -277,5 +283,48 @@ func countMergedTokenRevocations(t *testing.T, store *Store, recovery *logentry.
 		}
 		return recovery, nil
 	}))
+	require.True(t, hasCommittedEnd)
 	return count
+}
+
+// commitOperations commits an entry without mutations.
+func (n *testNode) commitOperations(principal string, types ...logentry.OperationType) {
+	var outcome registry.Outcome
+	for _, operationType := range types {
+		outcome.Operations = append(outcome.Operations, &logentry.OperationRecord{Type: operationType})
+	}
+	_, err := n.store.Submit(newContext(n.cluster.t), 0, Task{Principal: principal, Evaluate: func(registry.Reader, registry.Environment) (registry.Outcome, error) {
+		return outcome, nil
+	}})
+	require.NoError(n.cluster.t, err)
+}
+
+// The change of leader stands for a start from backups, after which the shard has committed only idle entries.
+func TestLossOfAWaitingShardStartsBeforeItsIdleEntries(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	for _, isTruncated := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_truncated=%t", isTruncated), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, nil)
+			former := cluster.waitForLeader(0)
+			lastWriteTime := former.write(buildCreateAccount("account", nil)).GetCommitTime().AsTime().UnixNano()
+			cluster.transferLeadership(former, cluster.listOtherNodes(former)[0])
+			survivor := cluster.waitForLeader(0)
+			survivor.commitOperations("")
+			found := survivor.store.getReplica(0)
+			idleTime := found.committed.Load().GetPosition().GetCommitTime()
+			if isTruncated {
+				require.NoError(t, survivor.store.waitForCommittedEntries(newContext(t), 0))
+				found.snapshotIndex.Store(found.applier.applied.get().GetIndex())
+			}
+			require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
+				Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+			}))
+			recovery, err := survivor.store.StartEpoch(EpochStart{Epoch: epoch, Voters: []uint64{survivor.id}, StoreName: survivor.name, MayBeRolledBack: true})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, recovery.GetMissingSince(), lastWriteTime)
+			require.Less(t, recovery.GetMissingSince(), idleTime)
+		})
+	}
 }

@@ -40,7 +40,7 @@ func (s *Store) MergeReplicaRevocations(ctx context.Context, request *nodepb.Mer
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
-	return s.mergeRevocations(ctx, request, "store:"+cmp.Or(request.GetRelayedFor(), identity.Name), "")
+	return s.mergeRevocations(ctx, request, logentry.StorePrincipalPrefix+cmp.Or(request.GetRelayedFor(), identity.Name), "")
 }
 
 func (s *Store) mergeRevocations(ctx context.Context, request *nodepb.MergeRevocationsRequest, principal, copyName string) (*logentry.RecoveryRow, error) {

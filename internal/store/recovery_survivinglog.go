@@ -99,24 +99,30 @@ func (b *epochBuilder) hasPassedWithoutWrites(position *logentry.Position) (bool
 			return false, nil
 		}
 	}
-	value, err := b.readOwnRow(logentry.SingletonKey(logentry.KindDiscontinuities))
-	if err != nil {
-		return false, err
-	}
-	discontinuities, err := decodeDiscontinuities(value)
+	discontinuities, err := b.readOwnDiscontinuities()
 	if err != nil || !discontinuities.Excludes(position) {
 		return false, err
 	}
-	isWritten, err := b.hasRecordAfter(discontinuities.FindPositionBefore(position.GetCommitTime()).GetSequence())
-	return !isWritten, err
+	lastRevision, err := b.findLastRevision()
+	return lastRevision <= discontinuities.FindPositionBefore(position.GetCommitTime()).GetSequence(), err
 }
 
-// hasRecordAfter reports whether an applied entry after sequence has written an account or token that still exists. It ignores
-// revocations, because a recovery merges those of the history that it abandons.
-func (b *epochBuilder) hasRecordAfter(sequence uint64) (isFound bool, err error) {
+// findLastWrite returns the sequence of the surviving log's last write, or a lower bound if that is truncated.
+func (b *epochBuilder) findLastWrite() (uint64, error) {
+	for entry, err := range b.retired.scanBackward(b.own) {
+		if err != nil || entry.HasWrite() {
+			return entry.GetSequence(), err
+		}
+	}
+	return b.findLastRevision()
+}
+
+// findLastRevision returns the highest revision of an applied account or token. It ignores revocations, because a recovery merges
+// those of the history that it abandons.
+func (b *epochBuilder) findLastRevision() (revision uint64, err error) {
 	view, err := b.store.db.NewView(b.Shard)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	defer view.Close()
 	var decodeErr error
@@ -129,10 +135,10 @@ func (b *epochBuilder) hasRecordAfter(sequence uint64) (isFound bool, err error)
 			row = new(logentry.AccountRow)
 		}
 		decodeErr = row.UnmarshalVT(value)
-		isFound = row.GetRevision() > sequence
-		return decodeErr == nil && !isFound && b.store.running.Err() == nil
+		revision = max(revision, row.GetRevision())
+		return decodeErr == nil && b.store.running.Err() == nil
 	})
-	return isFound, errors.Join(err, decodeErr, b.store.running.Err())
+	return revision, errors.Join(err, decodeErr, b.store.running.Err())
 }
 
 // scanBackward yields the entries of log and then the applied ones, newest first, as far as the Raft log has them.

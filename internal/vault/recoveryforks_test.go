@@ -39,7 +39,10 @@ func TestOfferSaysWhetherItsHistoryIsIdleSinceARollback(t *testing.T) {
 		value, err := discontinuities.MarshalVT()
 		require.NoError(t, err)
 		log.Add(&logentry.Entry{CommitTime: rollbackTime, Mutations: []*logentry.Mutation{{Key: logentry.SingletonKey(logentry.KindDiscontinuities), Value: value}}})
-		log.Add(buildEntry(rollbackTime+int64(time.Second), test.laterPrincipal, logentry.OperationType_OPERATION_TYPE_SWEEP))
+		log.Add(buildEntry(rollbackTime+int64(time.Second), "", logentry.OperationType_OPERATION_TYPE_SWEEP))
+		if test.laterPrincipal != "" {
+			log.Add(buildEntry(rollbackTime+int64(2*time.Second), test.laterPrincipal, logentry.OperationType_OPERATION_TYPE_REVOKE_TOKEN))
+		}
 		shard := historytest.OpenArchive(t, historytest.NewOptions(t), 1).ListShards()[0]
 		require.NoError(t, shard.Append(t.Context(), log.Entries))
 

@@ -175,6 +175,10 @@ func getLastPosition(replica *nodepb.InspectedReplica) raftlog.Position {
 	return raftlog.Position{Index: replica.GetLastIndex(), Term: replica.GetLastTerm()}
 }
 
+func isUncompared(replica *nodepb.InspectedReplica) bool {
+	return replica.GetAppliedIndex() > 0 && replica.GetUncompared()
+}
+
 // hasState reports whether the replica has state of the group's current epoch.
 func hasState(replica *nodepb.InspectedReplica, placed *nodepb.GroupPlacement) bool {
 	return replica.GetAppliedIndex() >= max(placed.GetEpoch(), 1)

@@ -210,6 +210,7 @@ func (m *Manager) seedGroup(group uint32, placed *nodepb.GroupPlacement, answers
 		StoreName: m.options.Self.Name, StartedBy: placed.Recovery.StartedBy, FenceDelay: m.options.Monitor.GetMaxTopologyAge(), Archived: archived,
 		IsTrusted: placed.Recovery.Trusted && !own.LogUnreadable, UnconfirmedVoters: answers.listUnconfirmedVoters(group, own),
 		ContradictedTime: placed.Recovery.ContradictedTime,
+		MayBeRolledBack:  m.options.ExpectsVault && answers.hasReplica(group, isUncompared),
 		KeepTransition:   func(transition *store.EpochTransition) { m.transitions[group] = transition },
 		ShortestLogIndex: answers.findShortestLog(group, placed.BootstrapStoreIds),
 	})

@@ -63,9 +63,11 @@ func (m *Manager) TrustDisks(ctx context.Context, request *tessalyv1.ForceVerifi
 			return nil, err
 		}
 		response.Shards = append(response.Shards, described)
-		response.VaultUnknown = response.VaultUnknown || a.answers.lacksVaultMajority(described.Shard) || a.answers.isUnproven(group, placed)
+		// Only an acceptance ends the quarantine of a contradicted shard, and that waits for the copies.
+		isTrusted := len(described.ContradictedBy) == 0
+		response.VaultUnknown = response.VaultUnknown || isTrusted && a.answers.lacksVaultMajority(described.Shard) || a.answers.isUnproven(group, placed)
 		recovery.Groups[group] = placement.LostGroup{
-			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: len(described.ContradictedBy) == 0, RequiresNewestLog: true,
+			SurvivorID: a.answers.findSurvivor(group).Node.StoreId, AwaitsVault: described.AwaitsVault, IsTrusted: isTrusted, RequiresNewestLog: true,
 		}
 	}
 	// Every recovery includes the metadata group.
@@ -264,5 +266,7 @@ func (s inventory) isVaultUnknown() bool {
 // no cold-start wait, and the absent voters that end the quarantine may be backups too.
 func (s inventory) lacksVaultMajority(shard uint32) bool {
 	return slices.ContainsFunc(s, (*nodepb.InspectGroupsResponse).GetExpectsVault) &&
-		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool { return slices.Contains(answer.VaultMajorityShards, shard) })
+		!slices.ContainsFunc(s, func(answer *nodepb.InspectGroupsResponse) bool {
+			return slices.Contains(answer.VaultMajorityShards, shard)
+		})
 }

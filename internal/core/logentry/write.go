@@ -5,20 +5,20 @@ import (
 	"strings"
 )
 
-// CopyPrincipalPrefix starts the principal of the entries that merge a vault copy's revocations.
-const CopyPrincipalPrefix = "vault:"
+// These start the principal of the entries that merge the revocations of a vault copy, or of a store's abandoned replica.
+const (
+	CopyPrincipalPrefix  = "vault:"
+	StorePrincipalPrefix = "store:"
+)
 
-// IsWrite is false for the operations that a shard adds by itself, and for revocations that a vault copy has sent.
+// IsWrite is false for the operations that a shard commits even during a cold-start wait: its sweep, the merges of lost
+// revocations, and the acceptance of a loss.
 func IsWrite(principal string, operation OperationType) bool {
-	return isCaller(principal) || principal == "" && operation != OperationType_OPERATION_TYPE_SWEEP
+	return operation != OperationType_OPERATION_TYPE_SWEEP && operation != OperationType_OPERATION_TYPE_ACCEPT_LOSS &&
+		!strings.HasPrefix(principal, CopyPrincipalPrefix) && !strings.HasPrefix(principal, StorePrincipalPrefix)
 }
 
-// HasWrite is IsWrite for an entry. A caller's entry counts even without an operation.
+// HasWrite reports whether IsWrite holds for one of the entry's operations.
 func (e *Entry) HasWrite() bool {
-	return isCaller(e.GetPrincipal()) ||
-		slices.ContainsFunc(e.GetOperations(), func(operation *OperationRecord) bool { return IsWrite(e.GetPrincipal(), operation.GetType()) })
-}
-
-func isCaller(principal string) bool {
-	return principal != "" && !strings.HasPrefix(principal, CopyPrincipalPrefix)
+	return slices.ContainsFunc(e.GetOperations(), func(operation *OperationRecord) bool { return IsWrite(e.GetPrincipal(), operation.GetType()) })
 }

@@ -32,6 +32,7 @@ func MergeRevocations(reader Reader, environment Environment, request *nodepb.Me
 		return Outcome{Mutations: r.mutations, Operations: r.operations, NeedsRepeat: true}, row, r.err
 	}
 	previous := proto.CloneOf(row)
+	r.recordCommittedEnds(row, request.GetCommittedEnds())
 	for _, revocation := range revocations {
 		// An earlier release may have started the epoch below the sequences of an abandoned one.
 		if revocation.sequence = min(revocation.sequence, row.GetStartSequence()); r.applyLostRow(revocation) && !r.isDeletedIssuance(revocation) {

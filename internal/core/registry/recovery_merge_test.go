@@ -173,6 +173,39 @@ func TestTrustedQuarantineEndsOnlyIfTheAbsentVoterHasNoFurtherWrite(t *testing.T
 	}
 }
 
+// The source ends at sequence 20 and time 200. It may have started from a backup that ends at sequence 10 and time 100, and has won an
+// election since, so by Raft's rule it is newer than the absent voter.
+func TestCommittedEndThatTheSourceLacksProlongsATrustedQuarantine(t *testing.T) {
+	for name, test := range map[string]struct {
+		end                *logentry.Position
+		isLost, isDiverged bool
+	}{
+		"before the backup":     {end: &logentry.Position{Sequence: 9, CommitTime: 90}},
+		"within the source":     {end: &logentry.Position{Sequence: 15, CommitTime: 170}},
+		"in the new epoch":      {end: &logentry.Position{Sequence: 200, CommitTime: 900}},
+		"an earlier release":    {end: new(logentry.Position)},
+		"after the source":      {end: &logentry.Position{Sequence: 21, CommitTime: 210}, isLost: true},
+		"another uncommitted":   {end: &logentry.Position{Sequence: 20, CommitTime: 210}, isLost: true},
+		"lost with the backups": {end: &logentry.Position{Sequence: 12, CommitTime: 120}, isLost: true, isDiverged: true},
+	} {
+		for _, copyName := range []string{"", "a"} {
+			f := newFixture(t)
+			value, err := (&logentry.DiscontinuitiesRow{Discontinuities: []*logentry.Discontinuity{{Sequence: 11, CommitTime: 150, PreviousCommitTime: 100}}}).MarshalVT()
+			require.NoError(t, err)
+			f.Commit([]*logentry.Mutation{{Key: logentry.SingletonKey(logentry.KindDiscontinuities), Value: value}})
+			f.Sequence = 100
+			f.startEpoch(&logentry.RecoveryRow{Trusted: true, UnconfirmedVoters: []uint64{3}, MissingSince: 200, SourceEnd: &logentry.HistoryEnd{
+				Position: &logentry.Position{Sequence: 20, CommitTime: 200, Hash: []byte("source")}, LastTerm: 3, LastIndex: 20,
+			}})
+			voterEnd := &logentry.HistoryEnd{LastTerm: 2, LastIndex: 12}
+			row := f.mergeRevocations(copyName, &nodepb.MergeRevocationsRequest{CommittedEnds: []*logentry.Position{test.end}})
+			require.Equal(t, []bool{test.isDiverged, test.isDiverged}, []bool{!registry.IncludesHistory(row, voterEnd), row.GetMissingSince() == 100}, name)
+			row = f.mergeRevocations("", &nodepb.MergeRevocationsRequest{Complete: true, StoreId: 3, ReplicaEnd: voterEnd})
+			require.Equal(t, test.isLost, row.GetAcceptedBy() == "", name)
+		}
+	}
+}
+
 // The trusted log has every write, but its store had not learned that the last ones were committed.
 func TestIssuanceOfADeletedTokenDoesNotProlongATrustedQuarantine(t *testing.T) {
 	for _, isLost := range []bool{false, true} {

@@ -87,7 +87,7 @@ func (r *Replica) inspectState() (*nodepb.InspectedReplica, uint64) {
 	// The node that runs a recovery may be of a release that counts every limit.
 	maps.DeleteFunc(witnessLimits, func(_ uint64, limit *nodepb.WitnessLimit) bool { return !limit.RequiresVerification })
 	return &nodepb.InspectedReplica{
-		RemainingSealLifetime: int64(r.verifier.computeRemainingSealLifetime()), WitnessLimits: witnessLimits,
+		RemainingSealLifetime: int64(r.verifier.computeRemainingSealLifetime()), WitnessLimits: witnessLimits, Uncompared: !r.record.Compared,
 		Leading: r.leadership.IsLeader, Verified: r.node != nil, Term: max(r.hardState.Term, r.log.HardState().Term),
 		AppliedIndex: r.applied.Index, LastTerm: last.Term, LastIndex: last.Index,
 		Voters: configuration.Voters, OutgoingVoters: configuration.OutgoingVoters, SealWitnessId: r.record.Seal.GetWitnessStoreId(),

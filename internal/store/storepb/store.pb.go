@@ -33,8 +33,10 @@ type AppliedState struct {
 	// The Raft indexes, ascending, of the proposals in the retained log that were not applied because
 	// they did not extend the history.
 	SkippedIndexes []uint64 `protobuf:"varint,4,rep,packed,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in an abandoned replica, whose position need not have committed: the newest one that is known to have.
+	CommittedPosition *logentry.Position `protobuf:"bytes,5,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -91,6 +93,13 @@ func (x *AppliedState) GetPosition() *logentry.Position {
 func (x *AppliedState) GetSkippedIndexes() []uint64 {
 	if x != nil {
 		return x.SkippedIndexes
+	}
+	return nil
+}
+
+func (x *AppliedState) GetCommittedPosition() *logentry.Position {
+	if x != nil {
+		return x.CommittedPosition
 	}
 	return nil
 }
@@ -164,13 +173,14 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x10tessaly.store.v1\x1a\"internal/core/logentry/entry.proto\"\xa7\x01\n" +
+	"\"internal/store/storepb/store.proto\x12\x10tessaly.store.v1\x1a\"internal/core/logentry/entry.proto\"\xf5\x01\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x02 \x01(\fR\traftState\x129\n" +
 	"\bposition\x18\x03 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\bposition\x12'\n" +
-	"\x0fskipped_indexes\x18\x04 \x03(\x04R\x0eskippedIndexes\"_\n" +
+	"\x0fskipped_indexes\x18\x04 \x03(\x04R\x0eskippedIndexes\x12L\n" +
+	"\x12committed_position\x18\x05 \x01(\v2\x1d.tessaly.logentry.v1.PositionR\x11committedPosition\"_\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x18\n" +
@@ -196,11 +206,12 @@ var file_internal_store_storepb_store_proto_goTypes = []any{
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	2, // 0: tessaly.store.v1.AppliedState.position:type_name -> tessaly.logentry.v1.Position
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: tessaly.store.v1.AppliedState.committed_position:type_name -> tessaly.logentry.v1.Position
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }

@@ -81,7 +81,11 @@ func countMissingEntries(shard *history.Shard) (count uint64) {
 // completeRecovery sends the revocations that the shard lacks in epoch, and cancels the jobs of earlier epochs.
 func (m *Manager) completeRecovery(ctx context.Context, shard *history.Shard, epoch uint64) error {
 	find, number := m.options.FindLeader, shard.GetNumber()
-	recovery, err := find.mergeRevocations(ctx, &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch})
+	request := &nodepb.MergeRevocationsRequest{Shard: number, Epoch: epoch}
+	for _, extent := range shard.GetState().GetExtents() {
+		request.CommittedEnds = append(request.CommittedEnds, extent.GetLast())
+	}
+	recovery, err := find.mergeRevocations(ctx, request)
 	if err != nil {
 		return err
 	}
