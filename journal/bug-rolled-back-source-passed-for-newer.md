@@ -17,6 +17,8 @@ Later evidence counted only if it was a missing revocation.
 - If it is excluded, or lies beyond the source's end, only an acceptance ends the quarantine.
 
 That needs a witness. So a seed also starts the interval at the first discontinuity after its last write, if any replica of the shard has not ended its cold-start wait.
+It does the same for a contradicted shard. I had first trusted the contradiction's time. An existing test then failed, because a returning replica moved `missing_since` back by 7 s: a gateway's time is only an
+upper bound, and had followed the entries after the rollback. So that start had been wrong before, too.
 
 | Option | Result |
 |---|---|

@@ -248,7 +248,8 @@ func (b *epochBuilder) installOwnState(end *logentry.HistoryEnd) error {
 		return err
 	}
 	b.recovery.MissingSince, err = b.recordDivergence(end)
-	if err == nil && b.MayBeRolledBack && b.ContradictedTime == 0 {
+	// A gateway's ContradictedTime is an upper bound, which the entries after the rollback may have raised.
+	if err == nil && (b.MayBeRolledBack || b.ContradictedTime != 0) {
 		b.recovery.MissingSince, err = b.findEarliestRollbackTime(b.recovery.GetMissingSince())
 	}
 	if err != nil {
