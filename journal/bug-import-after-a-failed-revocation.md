@@ -27,7 +27,7 @@ encodings may differ. No other fix was tried.
 
 A regular file is first read for its revoked records. `TestImportOmitsASecretThatAnotherBatchRevokes` fails without the fix.
 
-**Cost.** One map entry of 20 bytes for each revoked record. The first pass took 0.07 s for 100,000 records. Whole imports, in ms, in three alternating runs on three cores at a load average of 130:
+**Cost.** One map entry of 24 bytes for each revoked record. The first pass took 0.07 s for 100,000 records. Whole imports, in ms, in three alternating runs on three cores at a load average of 130:
 
 | Records | Before | After |
 |---|---|---|
@@ -37,5 +37,14 @@ A regular file is first read for its revoked records. `TestImportOmitsASecretTha
 | 10,000 revoked | 1,103; 1,155; 1,408 | 1,309; 1,167; 1,103 |
 
 **Still open.** From a pipe, a secret is imported if its revoked record comes in a later batch. That is the expected failure in the same test.
+
+## A bad revoked record
+
+**Found by** an independent model-run test of the clients. A revoked record was refused for a field that it should not read, such as a numeric `expire_time`, and the secret's other record was imported.
+
+Such a record now reads only `sha256`. If it is bad for another reason, such as an unknown key, the secret's other records fail too. They are not sent as revocations, since those are permanent and the record may mean something else.
+`TestRevokedRecordReadsOnlyItsDigest` and `TestImportOmitsASecretWhoseRevokedRecordIsBad` fail without that.
+
+## The gateway
 
 The revocations had failed on healthy shards too, which is [another bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).

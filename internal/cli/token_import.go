@@ -161,7 +161,7 @@ type tokenBatch struct {
 	lines []importfile.TokenLine
 	size  int
 	// revokingLines has the result of revocationLines.findLine for each line.
-	revokingLines []uint32
+	revokingLines []revocationLine
 	// results has one element for each line, and duration is set, once finished is closed.
 	results  []client.ImportResult
 	duration time.Duration
@@ -250,7 +250,11 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 		switch {
 		case line.Err != nil:
 			b.results[index].Err = &client.Error{Reason: client.ReasonInvalidArgument, Message: line.Err.Error()}
-		case !line.IsRevoked && b.revokingLines[index] == 0:
+		case b.revokingLines[index].isBad:
+			b.results[index].Err = &client.Error{
+				Reason: client.ReasonInvalidArgument, Message: fmt.Sprintf("not imported, because line %d revokes the secret and has an error", b.revokingLines[index].number),
+			}
+		case !line.IsRevoked && b.revokingLines[index].number == 0:
 			tokens, tokenIndexes = append(tokens, line.Token), append(tokenIndexes, index)
 		case options.DryRun:
 			b.results[index].Outcome = client.ImportRevoked
@@ -262,7 +266,7 @@ func (b *tokenBatch) send(ctx context.Context, registryClient *client.Client, op
 	revoked, _ := registryClient.WriteBatch(ctx, revocations)
 	for position, result := range revoked {
 		index := revocationIndexes[position]
-		if lineNumber := b.revokingLines[index]; result.Err != nil && lineNumber != 0 {
+		if lineNumber := b.revokingLines[index].number; result.Err != nil && lineNumber != 0 {
 			result.Err = fmt.Errorf("not imported, because the revocation on line %d failed: %w", lineNumber, result.Err)
 		}
 		b.results[index] = client.ImportResult{WriteResult: result.WriteResult, Outcome: client.ImportRevoked, Err: result.Err}

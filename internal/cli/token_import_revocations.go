@@ -11,18 +11,27 @@ import (
 
 // revocationLines maps each secret that the input revokes to a line that does so. The other records of such a secret are sent as
 // revocations too, so no order of the batches and no failure can import it.
-type revocationLines map[token.Digest]uint32
+type revocationLines map[token.Digest]revocationLine
+
+// revocationLine is bad if its record has an error. That revokes nothing, and the secret's other records fail too.
+type revocationLine struct {
+	number uint32
+	isBad  bool
+}
 
 func (r revocationLines) addLine(line *importfile.TokenLine) {
-	if line.IsRevoked && line.Err == nil {
-		r[parseLineDigest(line)] = uint32(line.Number)
+	if !line.IsRevoked {
+		return
+	}
+	if digest, err := token.ParseSHA256(line.Token.SHA256); err == nil && (line.Err == nil || r[digest].number == 0) {
+		r[digest] = revocationLine{number: uint32(line.Number), isBad: line.Err != nil}
 	}
 }
 
-// findLine returns the number of another line that revokes the secret of an unrevoked record, or zero.
-func (r revocationLines) findLine(line *importfile.TokenLine) uint32 {
+// findLine returns another line that revokes the secret of an unrevoked record, or the zero value.
+func (r revocationLines) findLine(line *importfile.TokenLine) revocationLine {
 	if len(r) == 0 || line.IsRevoked || line.Err != nil {
-		return 0
+		return revocationLine{}
 	}
 	return r[parseLineDigest(line)]
 }

@@ -65,3 +65,16 @@ func TestImportOmitsASecretThatAnotherBatchRevokes(t *testing.T) {
 		})
 	})
 }
+
+func TestImportOmitsASecretWhoseRevokedRecordIsBad(t *testing.T) {
+	digest := client.ComputeSHA256("revoked")
+	for _, records := range []string{
+		"account,sha256,revoked\napp,$1,f\napp,$1,t,extra\n",
+		`{"account": "app", "sha256": "$1"}` + "\n" + `{"reason": {"a": 1}, "sha256": "$1", "revoked": true}`,
+	} {
+		mock := startMockRegistry(t)
+		stdout, _ := mock.runCommand(t, getExitCode(&client.Error{Reason: client.ReasonInvalidArgument}), strings.ReplaceAll(records, "$1", digest), "token import -")
+		mock.runLocked(func() { require.Empty(t, mock.importedDigests) })
+		require.Contains(t, stdout, "revokes the secret and has an error")
+	}
+}

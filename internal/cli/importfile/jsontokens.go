@@ -33,27 +33,30 @@ func decodeJSONFields(line []byte) (fields tokenFields, err error) {
 		return fields, errors.New("expected one complete JSON object per line")
 	}
 	var isPresent [tokenFieldCount]bool
-	var fieldErr, documentErr error
+	// unrevokedErr concerns a field that a revocation does not read. No error ends the decoding, so that a bad record is known to be revoked.
+	var recordErr, unrevokedErr error
 	err = jx.DecodeBytes(line).ObjBytes(func(decoder *jx.Decoder, key []byte) error {
 		index := slices.Index(tokenFieldNames[:], string(key))
-		switch {
-		case index < 0:
-			fieldErr = newUnknownFieldError("key", string(key))
-		case isPresent[index]:
-			fieldErr = fmt.Errorf("key %q is repeated", key)
-		default:
-			isPresent[index] = true
-			if fields[index], fieldErr = decodeJSONField(decoder, index); errors.Is(fieldErr, errDocumentEncoding) {
-				fieldErr, documentErr = nil, fieldErr
-			}
+		if index < 0 {
+			recordErr = cmp.Or(recordErr, newUnknownFieldError("key", string(key)))
+			return decoder.Skip()
+		} else if isPresent[index] {
+			recordErr = cmp.Or(recordErr, fmt.Errorf("key %q is repeated", key))
+			return decoder.Skip()
 		}
-		return fieldErr
+		var fieldErr error
+		isPresent[index] = true
+		if fields[index], fieldErr = decodeJSONField(decoder, index); isRevocationField(index) {
+			recordErr = cmp.Or(recordErr, fieldErr)
+		} else {
+			unrevokedErr = cmp.Or(unrevokedErr, fieldErr)
+		}
+		return nil
 	})
-	// A revocation does not use the document, and must not fail because of it.
-	if isRevoked, _ := parseRevoked(strings.TrimSpace(fields[fieldRevoked])); isRevoked {
-		documentErr = nil
+	if fields.isRevoked() {
+		unrevokedErr = nil
 	}
-	return fields, cmp.Or(fieldErr, err, documentErr)
+	return fields, cmp.Or(recordErr, unrevokedErr, err)
 }
 
 var errDocumentEncoding = errors.New("document is not UTF-8 or has an unpaired surrogate; use document_base64 for binary documents")
@@ -81,6 +84,6 @@ func decodeJSONField(decoder *jx.Decoder, index int) (string, error) {
 		text, err := decoder.Raw()
 		return strings.TrimSpace(string(text)), err
 	default:
-		return "", fmt.Errorf("%s is a JSON %s, expected a string", tokenFieldNames[index], valueType)
+		return "", cmp.Or(decoder.Skip(), fmt.Errorf("%s is a JSON %s, expected a string", tokenFieldNames[index], valueType))
 	}
 }

@@ -55,7 +55,7 @@ type TokenLine struct {
 	IsRevoked bool
 	// Size is the encoded size of Token.
 	Size int
-	// Err is set if the record is bad.
+	// Err is set if the record is bad. IsRevoked and Token.SHA256 then have what could be read.
 	Err error
 	// IsRecord is false for an error after which nothing more is read.
 	IsRecord bool
@@ -63,6 +63,14 @@ type TokenLine struct {
 
 // tokenFields holds the text of a record's fields. An absent or null one is empty.
 type tokenFields [tokenFieldCount]string
+
+func (f *tokenFields) isRevoked() bool {
+	isRevoked, _ := parseRevoked(strings.TrimSpace(f[fieldRevoked]))
+	return isRevoked
+}
+
+// isRevocationField reports whether a revoked record reads a field. It must not fail because of any other.
+func isRevocationField(index int) bool { return index == fieldSHA256 || index == fieldRevoked }
 
 // ReadTokenLines yields the records of JSON Lines or CSV, in UTF-8 or in UTF-16 with a byte order mark.
 func ReadTokenLines(input io.Reader) iter.Seq[TokenLine] {
@@ -104,23 +112,23 @@ func newUnknownFieldError(kind, name string) error {
 
 // buildTokenLine applies the server's validation, because the server rejects a whole batch for one malformed token.
 func buildTokenLine(number int, fields *tokenFields, err error) TokenLine {
-	line := TokenLine{Number: number, Err: err, IsRecord: true}
+	line := TokenLine{Number: number, Err: err, IsRecord: true, IsRevoked: fields.isRevoked()}
 	for index, text := range fields {
-		if index == fieldDocument {
+		if index == fieldDocument || line.IsRevoked && !isRevocationField(index) {
 			continue
 		}
 		if fields[index] = strings.TrimSpace(text); line.Err == nil && !utf8.ValidString(text) {
 			line.Err = fmt.Errorf("%s is not UTF-8 or has an unpaired surrogate", tokenFieldNames[index])
 		}
 	}
-	if line.Err == nil {
+	if line.Token.SHA256 = fields[fieldSHA256]; line.Err == nil {
 		line.Err = line.parseFields(fields)
 	}
 	return line
 }
 
 func (l *TokenLine) parseFields(fields *tokenFields) (err error) {
-	l.Token.Account, l.Token.SHA256 = fields[fieldAccount], fields[fieldSHA256]
+	l.Token.Account = fields[fieldAccount]
 	if l.IsRevoked, err = parseRevoked(fields[fieldRevoked]); err != nil {
 		return err
 	} else if l.IsRevoked {

@@ -123,3 +123,15 @@ func TestReadErrorInACSVRecordIsReportedAtItsFirstLine(t *testing.T) {
 		require.Equal(t, 3, lines[1].Number, "partialRecord=%q", partialRecord)
 	}
 }
+
+func TestRevokedRecordReadsOnlyItsDigest(t *testing.T) {
+	for _, content := range []string{
+		"account,sha256,revoked\njos\xe9,$1,t\n",
+		`{"expire_time": 1900000000, "account": ["a"], "scopes": {"a": 1}, "sha256": "$1", "revoked": true}`,
+	} {
+		lines := slices.Collect(ReadTokenLines(strings.NewReader(expandDigests(content))))
+		require.Len(t, lines, 1)
+		require.NoError(t, lines[0].Err, content)
+		require.Equal(t, []any{expandDigests("$1"), true}, []any{lines[0].Token.SHA256, lines[0].IsRevoked})
+	}
+}
