@@ -18,3 +18,6 @@ The Go client has the same choice: `UpdateAccount{ExpectedRevision: 0}` is the s
 **Tests.** `TestEmptyScopeListIsNotSent` and `TestEncodedZeroRevisionIsRefused`. Both failed before their fixes. [Second fields](fields-with-presence.md) were added later.
 
 **Cost.** A program that passed an empty list for all scopes must pass nil.
+
+**The exchange of a JWT** had the same fault, which an independent model-run test found. It turns its request into an OAuth form, where an empty value counts as omitted, so `[]`, `[""]` and `[" "]` gave every scope of the rule.
+They are now refused, as is an empty audience (`TestExchangeRefusesAnEmptyScopeOrAudience` and `TestJSONExchangeRefusesAnEmptyScopeList`).

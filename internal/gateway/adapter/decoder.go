@@ -26,7 +26,7 @@ import (
 var restrictingFields = []protoreflect.FullName{
 	"tessaly.v1.CheckRequest.scope", "tessaly.v1.CheckRequest.audience",
 	"tessaly.v1.IssueTokenRequest.scopes", "tessaly.v1.IssueTokenRequest.revocations_per_minute", "tessaly.v1.ImportedToken.scopes",
-	"tessaly.v1.IssueTokenRequest.scope_subset", "tessaly.v1.ImportedToken.scope_subset",
+	"tessaly.v1.IssueTokenRequest.scope_subset", "tessaly.v1.ImportedToken.scope_subset", "tessaly.v1.ExchangeAssertionRequest.scopes",
 	"tessaly.v1.KeyRange.prefix", "tessaly.v1.KeyRange.start", "tessaly.v1.KeyRange.end",
 	"tessaly.v1.RestoreSpecification.changed_by_principal", "tessaly.v1.SearchTokensRequest.account",
 }

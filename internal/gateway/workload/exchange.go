@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
@@ -12,6 +13,10 @@ import (
 
 // ExchangeAssertion serves the JWT bearer grant over gRPC. A refusal's message starts with its OAuth error code.
 func (s *Service) ExchangeAssertion(ctx context.Context, request *tessalyv1.ExchangeAssertionRequest) (*tessalyv1.ExchangeAssertionResponse, error) {
+	// A form treats an empty value as omitted, which would select every scope or audience.
+	if slices.ContainsFunc(slices.Concat(request.GetScopes(), request.GetAudiences()), func(name string) bool { return strings.TrimSpace(name) == "" }) {
+		return nil, apierror.New(tessalyv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%s: scopes or audiences has an empty element, expected a name", codeInvalidRequest)
+	}
 	issued, err := s.IssueToken(ctx, url.Values{
 		"grant_type": {grantJWTBearer}, "assertion": {request.GetAssertion()}, "client_id": {request.GetAccount()},
 		"scope": {strings.Join(request.GetScopes(), " ")}, "audience": request.GetAudiences(),
