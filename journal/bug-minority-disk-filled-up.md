@@ -22,7 +22,7 @@ And the floor of a restore, an eighth of the minimum, could lie below the 16 MiB
 
 **Fix.**
 
-- Each store charges its log's writes twice to its own last sample (`store/fulldisk.go`). At 24 MiB, or a quarter of the minimum, it reports a stalled disk and drops appends. The rules for stalled disks then
+- Each store charges its log's writes twice to its own last sample (`store/fulldisk.go`). At 48 MiB, or a quarter of the minimum, it reports a stalled disk and drops appends. The rules for stalled disks then
   move its leaders and its readers. It still takes the appends of a group that has no quorum without it, which are revocations and the first entries of terms.
 - A write that the disk refuses is repeated until there is space: the log's frames, Pebble's flushes and manifest, and the metadata group's file. The table of a compaction or a snapshot fails instead, because
   waiting would keep the space that the flush needs. A shard whose majority cannot write its log refuses revocations at once.
@@ -33,8 +33,11 @@ And the floor of a restore, an eighth of the minimum, could lie below the 16 MiB
 | Charge a write to every voter's disk | One small disk would stop the shard. |
 | Only repeat refused writes | At zero bytes, no compaction or truncation can free anything, so the store above would have waited for an operator with 150 MiB of garbage. |
 | Drop only the appends with entries | An empty append is rejected, the probe that follows succeeds, and the leader sends up to 32 MiB again after each heartbeat. This was reasoned, not run. |
-| Refuse revocations at 24 MiB too | The preallocated segments hold hundreds of thousands more. |
+| Refuse revocations at that floor too | The preallocated segments hold hundreds of thousands more. |
 | Repeat a failed fsync of a table | The kernel reports that failure once, and may have dropped the pages. The log can repeat one, because it writes the frame again. |
+
+**The first version left too little for a restart.** In 2 of 100 runs of `TestUnpacedFloodStopsBeforeTheDisksAreFull`, a store stopped at its floor of 12 MiB, was restarted, and refused to start below 16 MiB.
+A start now needs a third of the floor. A store that a quorum needs also stops catching up at two thirds of it, since a peer's restart could otherwise take it to zero.
 
 **Tests.** `TestStoreWithASmallerDiskFallsBehindAndCatchesUp` and `TestStoresWithoutAFreeByteRefuseWritesAndResume` run processes, and a store exits in each without the fix. `TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds`,
 `TestWriteThatAFullDiskRefusesIsRepeated`, `TestFlushWaitsForSpace` and `TestCompactionLeavesTheSpaceOfTheMemtables` check the rules.

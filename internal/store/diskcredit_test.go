@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -29,4 +30,15 @@ func TestFloodIsLimitedBeforeAMajorityHasReportedItsDisk(t *testing.T) {
 	waitUntil(t, "the replica has limits", func() bool { return store.getReplica(0).retention.creditLimits.Load() != nil })
 	require.True(t, isRefused(), "no majority has reported")
 	require.NoError(t, store.checkDiskCredit(0, DiskUseNoReserve, freeBytes))
+}
+
+func TestStoreStartsAtTheFloorOfItsDisk(t *testing.T) {
+	t.Parallel()
+	const reserveBytes = 48 << 20
+	options := (&testNode{cluster: &testCluster{t: t}, name: "store-0", fs: vfs.NewMem()}).buildOptions()
+	options.Metrics, options.ReserveBytes = nil, reserveBytes
+	options.FS = fixedDisk{FS: options.FS, totalBytes: 1 << 30, freeBytes: uint64(computeFullDiskBytes(reserveBytes) / 2)}
+	store, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
 }

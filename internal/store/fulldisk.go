@@ -13,9 +13,11 @@ import (
 
 const (
 	// A disk is full below maxFullDiskBytes, or a fullDiskDivisor-th of store.minimum_free_space if that is less. That leaves room for
-	// a restart, and for the compactions that free space.
-	maxFullDiskBytes = minStartBytes + 8<<20
+	// the compactions that free space. It is exhausted below two thirds of that, which leaves room for a restart.
+	maxFullDiskBytes = 48 << 20
 	fullDiskDivisor  = 4
+	// A start needs a third of it, and at least minStartBytes, because Pebble panics if it cannot write its manifest.
+	minStartBytes = 1 << 20
 	// spaceWarningInterval separates the log messages about waiting writes.
 	spaceWarningInterval = 10 * time.Second
 )
@@ -30,6 +32,10 @@ type fullDiskState struct {
 
 func computeFullDiskBytes(reserveBytes int64) int64 {
 	return min(maxFullDiskBytes, reserveBytes/fullDiskDivisor)
+}
+
+func computeStartBytes(reserveBytes int64) int64 {
+	return max(computeFullDiskBytes(reserveBytes)/3, minStartBytes)
 }
 
 // updateLogLimit takes the log's durable bytes from before the disk was measured.
@@ -50,6 +56,10 @@ func (s *Store) lacksSpaceFor(byteCount int64) bool {
 
 // IsDiskFull reports whether the store takes only the entries that a quorum needs from it. It performs no I/O.
 func (s *Store) IsDiskFull() bool { return s.lacksSpaceFor(0) }
+
+func (s *Store) isDiskExhausted() bool {
+	return s.lacksSpaceFor(-computeFullDiskBytes(s.options.ReserveBytes) / 3 / minAmplification)
+}
 
 // checkOwnDisk refuses a submission of ownBytes that a majority has space for, but this leader may not. It hands over meanwhile.
 func (s *Store) checkOwnDisk(shard uint32, ownBytes int64) error {

@@ -31,8 +31,6 @@ import (
 const (
 	// maxOpenViews bounds the concurrent reads, validity snapshots and images of a store.
 	maxOpenViews = 2048
-	// minStartBytes of free disk space keep Pebble from a failed write of its manifest, on which it panics.
-	minStartBytes = 16 << 20
 	// maintenanceInterval is the period of flush checks, truncation limits and bucket eviction.
 	maintenanceInterval = time.Second
 	// scrubPeriod is the longest time of one pass over the state database's files, and scrubPause separates two passes.
@@ -108,9 +106,10 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	// Unknown free space is no reason to refuse.
-	if usage, err := options.FS.GetDiskUsage(options.DataDirectory); err == nil && usage.AvailBytes < minStartBytes {
+	startBytes := computeStartBytes(options.ReserveBytes)
+	if usage, err := options.FS.GetDiskUsage(options.DataDirectory); err == nil && usage.AvailBytes < uint64(startBytes) {
 		return nil, fmt.Errorf("open store: data_directory=%s has free_bytes=%d, expected at least %d: %w",
-			options.DataDirectory, usage.AvailBytes, minStartBytes, syscall.ENOSPC)
+			options.DataDirectory, usage.AvailBytes, startBytes, syscall.ENOSPC)
 	}
 	s := &Store{
 		rateLimiter:     ratelimit.NewLimiter(),
@@ -189,7 +188,7 @@ func (s *Store) openHost() (err error) {
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
-	options.IsDiskFull, options.WaitForSpace = s.IsDiskFull, s.waitForLogSpace
+	options.IsDiskFull, options.IsDiskExhausted, options.WaitForSpace = s.IsDiskFull, s.isDiskExhausted, s.waitForLogSpace
 	options.GetMaxHeldLogBytes = s.getMaxHeldLogBytes
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	options.HasColdStarts = func(group uint32) bool { return group != MetadataGroup && s.options.ArchiveCopyCount > 0 }

@@ -84,7 +84,7 @@ func (c *logComparer) listComparableDigests(message *raftpb.Message) (digests []
 
 // receiveAppend steps a leader's append once the entries that the log already has are found equal.
 func (c *logComparer) receiveAppend(message *raftpb.Message) {
-	if c.replica.lacksSpaceForAppend() {
+	if c.replica.lacksSpaceForAppend(message) {
 		return
 	}
 	if c.isComparing {

@@ -1,18 +1,31 @@
 package multiraft
 
+import "go.etcd.io/raft/v3/raftpb"
+
 // A leader admits what fits the disks of a majority, so any other store must protect its own disk. While Options.IsDiskFull, the store
 // reports its disk as stalled and drops appends, and so falls behind until it has space. See journal/bug-minority-disk-filled-up.md.
+
+// maxSmallAppendBytes keeps a follower on an exhausted disk from falling behind only because the others were faster.
+const maxSmallAppendBytes = 64 << 10
 
 // CountLogWriteBytes returns the size of the log writes that were accepted since Open, and of those among them that are not durable yet.
 func (h *Host) CountLogWriteBytes() (acceptedBytes, queuedBytes int64) {
 	return h.log.AcceptedBytes(), h.log.QueuedBytes()
 }
 
-// lacksSpaceForAppend is false while the group has no quorum without this store. The remaining space is then for the entries that its
-// leader still admits, and for the first entry of a term. It requires r.mutex.
-func (r *Replica) lacksSpaceForAppend() bool {
+// lacksSpaceForAppend leaves the last space to a group that has no quorum without this store: to the entries that its leader still
+// admits, and to the first entry of a term. It requires r.mutex.
+func (r *Replica) lacksSpaceForAppend(message *raftpb.Message) bool {
 	h := r.host
-	return h.options.IsDiskFull() && r.configuration.HasQuorum(func(storeID uint64) bool {
+	if !h.options.IsDiskFull() {
+		return false
+	}
+	// Entries that have committed without this store were not charged to its disk. An empty append would only make the leader repeat them.
+	isSmall := len(message.GetEntries()) > 0 && outgoing{message: message}.estimateSize() <= maxSmallAppendBytes
+	if message.GetCommit() > r.lastIndex && !isSmall && h.options.IsDiskExhausted() {
+		return true
+	}
+	return r.configuration.HasQuorum(func(storeID uint64) bool {
 		health := h.getHealth(storeID)
 		return storeID != h.options.StoreID && health != nil && !h.isStalled(health)
 	})

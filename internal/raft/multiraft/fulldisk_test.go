@@ -5,14 +5,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds(t *testing.T) {
 	t.Parallel()
-	var isFull atomic.Bool
+	var isFull, isExhausted atomic.Bool
 	c := startGroup(t, 3, func(o *Options) {
 		if o.StoreID == 3 {
-			o.IsDiskFull = isFull.Load
+			o.IsDiskFull, o.IsDiskExhausted = isFull.Load, isExhausted.Load
 		}
 	})
 	c.waitForConvergence(testGroup, 1, 2, 3)
@@ -29,6 +30,19 @@ func TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds(t *testing.T) {
 	c.stores[2].stop()
 	c.commit(testGroup, "needed")
 	require.Contains(t, c.waitForConvergence(testGroup, 1, 3), "needed")
+
+	isExhausted.Store(true)
+	isDropped := func(commitDistance uint64, entries ...*raftpb.Entry) bool {
+		r := full.getReplica()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.lacksSpaceForAppend(&raftpb.Message{Commit: new(r.lastIndex + commitDistance), Entries: entries})
+	}
+	small, large := &raftpb.Entry{Data: []byte("small")}, &raftpb.Entry{Data: make([]byte, 2*maxSmallAppendBytes)}
+	require.True(t, isDropped(1, large))
+	require.True(t, isDropped(1))
+	waitUntil(t, "the stopped store's report has expired", func() bool { return !isDropped(0, large) && !isDropped(1, small) })
+	isExhausted.Store(false)
 
 	c.stores[2].start()
 	c.commit(testGroup, "later")
