@@ -25,6 +25,10 @@ func TestOAuthRevocationOfASavedTokenTakesEffectOrFails(t *testing.T) {
 	c.requireValid(secret)
 	assert.Equal(t, http.StatusOK, revokeToken("\uFEFF"+secret+"\r\n"))
 	c.requireInvalid(secret, tessalyv1.InvalidReason_INVALID_REASON_REVOKED)
+
+	repeated := caller.sendUntilAnswered(http.MethodPost, "/oauth2/revoke", encodeTokenForm(secret), "Content-Type", formContentType)
+	assert.Contains(t, repeated.header.Get("Content-Type"), "application/json")
+	assert.JSONEq(t, "{}", repeated.body)
 }
 
 func TestOAuthRevokesAnImportedSecretWithTextAroundIt(t *testing.T) {

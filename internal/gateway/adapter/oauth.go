@@ -99,7 +99,8 @@ func (s *Services) handleRevocation(response http.ResponseWriter, request *http.
 		writeOAuthError(response, request, err, http.StatusBadRequest)
 		return
 	}
-	writeHeader(response, http.StatusOK)
+	// RFC 7009 lets a client ignore the body, but simple-oauth2 fails for one that is not JSON.
+	writeJSON(response, http.StatusOK, struct{}{})
 }
 
 // listTokenForms returns the token parameter of a revocation as it was sent, if that may be a secret, and last without what surrounds it.
