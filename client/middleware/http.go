@@ -26,6 +26,9 @@ func (a *Authorizer) Handler(next http.Handler) http.Handler {
 		}
 		watched := &watchedResponse{ResponseWriter: response, ctx: ctx, watch: watch}
 		request = request.WithContext(ctx)
+		if request.MultipartForm == nil {
+			defer removeMultipartFiles(request)
+		}
 		if request.Body != nil && request.Body != http.NoBody {
 			body := newWatchedBody(request.Body, watch)
 			request.Body = body
@@ -49,6 +52,13 @@ func (a *Authorizer) Handler(next http.Handler) http.Handler {
 		defer endRunning()
 		next.ServeHTTP(watched, request)
 	})
+}
+
+// removeMultipartFiles does for a copy of a request what net/http does only for the original.
+func removeMultipartFiles(request *http.Request) {
+	if request.MultipartForm != nil {
+		_ = request.MultipartForm.RemoveAll() // net/http ignores this error too.
+	}
 }
 
 const interruptionInterval = 20 * time.Millisecond
