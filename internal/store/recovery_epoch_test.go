@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,7 @@ import (
 	"github.com/tessaly/registry/internal/core/freshness"
 	"github.com/tessaly/registry/internal/core/logentry"
 	"github.com/tessaly/registry/internal/core/registry"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/raft/multiraft"
 	"github.com/tessaly/registry/internal/store/statedb"
@@ -327,4 +329,19 @@ func TestLossOfAWaitingShardStartsBeforeItsIdleEntries(t *testing.T) {
 			require.Less(t, recovery.GetMissingSince(), idleTime)
 		})
 	}
+}
+
+// The store has returned to a backup from before the approval, and the vault already has entries of the pending epoch.
+func TestEpochThatTheVaultHasArchivedGetsNoSecondFirstState(t *testing.T) {
+	t.Parallel()
+	const epoch = 1 << 40
+	seed := startCluster(t, nil).waitForLeader(0)
+	require.NoError(t, seed.store.options.Topology.Update(&nodepb.Topology{
+		Version: epoch, ClusterId: testClusterID, ShardCount: 1, Shards: []*nodepb.GroupPlacement{{Epoch: epoch}},
+	}))
+	_, err := seed.store.StartEpoch(EpochStart{Epoch: epoch, Voters: []uint64{seed.id}, StoreName: seed.name, Archived: &ArchivedState{
+		Copy: "a", Epoch: epoch, Rows: func(func([]*logentry.Row, error) bool) {},
+		Position: &logentry.Position{Sequence: 1000, CommitTime: seed.clock.UnixNano(), Hash: []byte("archived")},
+	}})
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 }
