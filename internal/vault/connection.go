@@ -28,6 +28,8 @@ const (
 	operatorMethodPrefix = "/tessaly.vault.v1."
 	connectTimeout       = 2 * time.Second
 	keepaliveInterval    = 10 * time.Second
+	// receiveWindowBytes is static, because gRPC's estimator widens its 64 KiB only at the highest rate that a connection has ever had.
+	receiveWindowBytes = 4 << 20
 )
 
 // Dial returns a connection to a vault node's gRPC listener. An empty name accepts any vault node.
@@ -44,6 +46,8 @@ func DialWithConfig(credentials *pki.Credentials, tlsConfig *tls.Config, address
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: dial.ExtendTimeout(address, connectTimeout),
 		}),
+		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
+		grpc.WithStaticConnWindowSize(4*receiveWindowBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectTimeout}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)))
 	if err != nil {
