@@ -38,6 +38,7 @@ And the floor of a restore, an eighth of the minimum, could lie below the 16 MiB
 
 **The first version left too little for a restart.** In 2 of 100 runs of `TestUnpacedFloodStopsBeforeTheDisksAreFull`, a store stopped at its floor of 12 MiB, was restarted, and refused to start below 16 MiB.
 A start now needs a third of the floor. A store that a quorum needs also stops catching up at two thirds of it, since a peer's restart could otherwise take it to zero.
+That rule at first made writes time out instead of being refused, in 3 of 37 runs of `TestStoresWithoutAFreeByteRefuseWritesAndResume`. Such a store now reports that its log waits, and takes a short lag in any case.
 
 **Tests.** `TestStoreWithASmallerDiskFallsBehindAndCatchesUp` and `TestStoresWithoutAFreeByteRefuseWritesAndResume` run processes, and a store exits in each without the fix. `TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds`,
 `TestWriteThatAFullDiskRefusesIsRepeated`, `TestFlushWaitsForSpace` and `TestCompactionLeavesTheSpaceOfTheMemtables` check the rules.

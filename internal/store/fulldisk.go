@@ -57,8 +57,13 @@ func (s *Store) lacksSpaceFor(byteCount int64) bool {
 // IsDiskFull reports whether the store takes only the entries that a quorum needs from it. It performs no I/O.
 func (s *Store) IsDiskFull() bool { return s.lacksSpaceFor(0) }
 
-func (s *Store) isDiskExhausted() bool {
-	return s.lacksSpaceFor(-computeFullDiskBytes(s.options.ReserveBytes) / 3 / minAmplification)
+// deferCatchUp reports whether the disk is exhausted. The log then counts as waiting, so that the leaders refuse what could only time out.
+func (s *Store) deferCatchUp() bool {
+	isExhausted := s.lacksSpaceFor(-computeFullDiskBytes(s.options.ReserveBytes) / 3 / minAmplification)
+	if isExhausted {
+		s.recordLogWait()
+	}
+	return isExhausted
 }
 
 // checkOwnDisk refuses a submission of ownBytes that a majority has space for, but this leader may not. It hands over meanwhile.
@@ -93,8 +98,12 @@ func (s *Store) waitForSpace() bool {
 
 // waitForLogSpace is waitForSpace for the Raft log's writer.
 func (s *Store) waitForLogSpace() bool {
-	s.fullDisk.logWaitEnd.Store(int64(s.options.Clock.Monotonic() + 2*diskSampleInterval))
+	s.recordLogWait()
 	return s.waitForSpace()
+}
+
+func (s *Store) recordLogWait() {
+	s.fullDisk.logWaitEnd.Store(int64(s.options.Clock.Monotonic() + 2*diskSampleInterval))
 }
 
 func (s *Store) isLogWaiting() bool {

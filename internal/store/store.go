@@ -188,7 +188,7 @@ func (s *Store) openHost() (err error) {
 	options.IsLagging = func() bool { return s.MeasureApplyLag() > maxApplyLag }
 	// The margin unpins the log before it could stop writes.
 	options.IsLowOnSpace = func() bool { return s.GetUnreservedBytes() < s.options.ReserveBytes+s.options.ReserveBytes/4 }
-	options.IsDiskFull, options.IsDiskExhausted, options.WaitForSpace = s.IsDiskFull, s.isDiskExhausted, s.waitForLogSpace
+	options.IsDiskFull, options.DeferCatchUp, options.WaitForSpace = s.IsDiskFull, s.deferCatchUp, s.waitForLogSpace
 	options.GetMaxHeldLogBytes = s.getMaxHeldLogBytes
 	options.IsInColdStartWait = func(group uint32) bool { return group != MetadataGroup && s.isInColdStartWait(group-GetGroup(0)) }
 	options.HasColdStarts = func(group uint32) bool { return group != MetadataGroup && s.options.ArchiveCopyCount > 0 }

@@ -5,8 +5,8 @@ import "go.etcd.io/raft/v3/raftpb"
 // A leader admits what fits the disks of a majority, so any other store must protect its own disk. While Options.IsDiskFull, the store
 // reports its disk as stalled and drops appends, and so falls behind until it has space. See journal/bug-minority-disk-filled-up.md.
 
-// maxSmallAppendBytes keeps a follower on an exhausted disk from falling behind only because the others were faster.
-const maxSmallAppendBytes = 64 << 10
+// These keep a follower on an exhausted disk from staying behind only because the others were faster.
+const maxSmallAppendBytes, maxSmallLagCount = 64 << 10, 64
 
 // CountLogWriteBytes returns the size of the log writes that were accepted since Open, and of those among them that are not durable yet.
 func (h *Host) CountLogWriteBytes() (acceptedBytes, queuedBytes int64) {
@@ -20,13 +20,14 @@ func (r *Replica) lacksSpaceForAppend(message *raftpb.Message) bool {
 	if !h.options.IsDiskFull() {
 		return false
 	}
-	// Entries that have committed without this store were not charged to its disk. An empty append would only make the leader repeat them.
-	isSmall := len(message.GetEntries()) > 0 && outgoing{message: message}.estimateSize() <= maxSmallAppendBytes
-	if message.GetCommit() > r.lastIndex && !isSmall && h.options.IsDiskExhausted() {
-		return true
-	}
-	return r.configuration.HasQuorum(func(storeID uint64) bool {
+	if r.configuration.HasQuorum(func(storeID uint64) bool {
 		health := h.getHealth(storeID)
 		return storeID != h.options.StoreID && health != nil && !h.isStalled(health)
-	})
+	}) {
+		return true
+	}
+	// Entries that have committed without this store were not charged to its disk. An empty append only makes the leader repeat them.
+	missedCount := max(message.GetCommit(), r.lastIndex) - r.lastIndex
+	isSmall := outgoing{message: message}.estimateSize() <= maxSmallAppendBytes && (len(message.GetEntries()) > 0 || missedCount <= maxSmallLagCount)
+	return missedCount > 0 && !isSmall && h.options.DeferCatchUp()
 }

@@ -13,7 +13,7 @@ func TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds(t *testing.T) {
 	var isFull, isExhausted atomic.Bool
 	c := startGroup(t, 3, func(o *Options) {
 		if o.StoreID == 3 {
-			o.IsDiskFull, o.IsDiskExhausted = isFull.Load, isExhausted.Load
+			o.IsDiskFull, o.DeferCatchUp = isFull.Load, isExhausted.Load
 		}
 	})
 	c.waitForConvergence(testGroup, 1, 2, 3)
@@ -40,8 +40,8 @@ func TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds(t *testing.T) {
 	}
 	small, large := &raftpb.Entry{Data: []byte("small")}, &raftpb.Entry{Data: make([]byte, 2*maxSmallAppendBytes)}
 	require.True(t, isDropped(1, large))
-	require.True(t, isDropped(1))
-	waitUntil(t, "the stopped store's report has expired", func() bool { return !isDropped(0, large) && !isDropped(1, small) })
+	require.True(t, isDropped(maxSmallLagCount+1))
+	waitUntil(t, "the stopped store's report has expired", func() bool { return !isDropped(0, large) && !isDropped(1, small) && !isDropped(1) })
 	isExhausted.Store(false)
 
 	c.stores[2].start()

@@ -100,8 +100,9 @@ type Options struct {
 	// IsDiskFull is called for each append and must not block. While it returns true, the disk counts as stalled, and the store takes no
 	// snapshots, and no entries of the groups that have a quorum without it.
 	IsDiskFull func() bool
-	// IsDiskExhausted is required with IsDiskFull, and implies it. The store then does not catch up even for a quorum that needs it.
-	IsDiskExhausted func() bool
+	// DeferCatchUp is required with IsDiskFull, and must not block. It is called when a quorum needs the full store to take entries
+	// that it has missed, and returns true if they must wait for space.
+	DeferCatchUp func() bool
 	// WaitForSpace is raftlog.Options.WaitForSpace.
 	WaitForSpace diskwait.Func
 	// GetMaxHeldLogBytes must not block. No follower and no copy of the state keeps more log than that, or than RetainedLogBytes if
