@@ -3,7 +3,6 @@ package tests
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -217,6 +216,8 @@ func TestDemotedVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 	require.NoError(t, errors.Join(c.Isolate("c1"), c.Isolate("c2")))
 	c.waitUntil(countVoters(5))
 	c.waitForArchive(c.commitWrite(client.IssueToken{Account: ledgerAccount}).CommitTime)
+	// As in the test of the lagging voter, neither the store nor the gateway of a leader receives anything late.
+	c.pinLeader(ledgerAccount, "b2")
 	require.NoError(t, c.Isolate("b2"))
 	c.waitForArchive(c.commitWrite(client.RevokeToken{TokenID: subject.TokenID}).CommitTime)
 	require.NoError(t, c.KillNodes(append(c.listVaultNodes(), restored...)...))
@@ -227,13 +228,7 @@ func TestDemotedVoterDoesNotEndTheWaitOfBackups(t *testing.T) {
 	c.watchNeverValid(subject.Token)
 	c.rebootStores(restored...)
 	c.waitUntilVerified(restored...)
-	require.False(t, c.pollForCheckResult("a1", subject.Token, tessalyv1.CheckResult_CHECK_RESULT_VALID, 9*time.Second))
-	// A gateway that was cut off between its own copy of an idle entry and its store's contradicts the shard instead.
-	c.waitUntil(func() error {
-		status, _ := c.GetNodeStatus(c.ctx, "a1")
-		problems := strings.Join(status.GetProblems(), "; ")
-		return expectTrue(strings.Contains(problems, "trust-disk --without-vault") || strings.Contains(problems, contradictedProblem), "problems=%q", problems)
-	})
+	c.requireColdStartWait("a1", subject.Token)
 }
 
 // The lagging zone c and the late b2 are in every quorum, and the backups may have overwritten the revocation in the log of b2.
