@@ -9,6 +9,7 @@
 | A node started on a full disk only once. | Only a start allocated the ballast. | The first write that finds room allocates it. | `TestBallastReturnsWithTheFreeSpace` |
 
 The finder's scripts for the first and the third now pass. Its script for the second shrinks the volume before the copy has any image, and still reports that nothing expires, because
-history expires only up to an image. With a volume that the copy's own objects fill, it expires the same four days as an intact copy.
+history expires only up to an image. With a wait for the first image, and 15 blocks left for the idle shards' objects, the old code filled the volume and expired nothing, and the new
+code expired the same four days as an intact copy. With 16 blocks, or with large segments, the old code had room for a manifest by chance.
 
 Longer segments for idle shards would save inodes only where nothing is written, so the rate is unchanged. **Cost:** one or two further `statfs` calls for each batch that the vault syncs, which was not measured.
