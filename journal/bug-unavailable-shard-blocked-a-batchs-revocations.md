@@ -32,3 +32,6 @@ On a healthy cluster, `token import` revoked 1,000 secrets in 0.20 to 0.28 s (be
 
 **Still open.** The batch's other operations wait for the shard. That includes a revocation of an account or of its tokens, which is not idempotent: its repeat would cover the tokens issued in between.
 `TestBatchRevokesAnAccountWhileTheShardOfADigestIsSilent` is expected to fail.
+
+**A side effect.** A model-run test once found two archived entries for one revocation, 3.8 and 52 ms after a request whose first attempt may have had a timeout of 4 ms. That fits this path, which
+an attempt also takes if its time runs out. The manual now says that such a revocation can be archived twice.

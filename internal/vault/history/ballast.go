@@ -10,8 +10,8 @@ import (
 const (
 	// ballastName is a file that only takes space. Opening the index writes, so a node on a full disk could otherwise serve no restore.
 	ballastName = "ballast"
-	// It has maxBallastBytes, or a ballastDivisor-th of Options.MinimumFreeBytes if that is less.
-	maxBallastBytes, ballastDivisor = 16 << 20, 8
+	// A start flushes the memtables that it replays. So the ballast has maxBallastBytes, or a ballastDivisor-th of Options.MinimumFreeBytes if that is less.
+	maxBallastBytes, ballastDivisor = maxMemTableCount * memTableSize, 8
 )
 
 func (o *Options) computeBallastBytes() uint64 {

@@ -74,8 +74,9 @@ const (
 const (
 	indexKeyContext = "tessaly index 2"
 	// indexCacheSize includes the memtables, which Pebble charges to the cache.
-	indexCacheSize = 384 << 20
-	memTableSize   = 32 << 20
+	indexCacheSize   = 384 << 20
+	memTableSize     = 32 << 20
+	maxMemTableCount = 4
 	// compactedSublevelCount flushes collect in level 0 for each compaction, because the index is written all the
 	// time and read seldom.
 	compactedSublevelCount = 8
@@ -136,7 +137,7 @@ func openIndex(options Options) (*index, error) {
 	pebbleOptions := &pebble.Options{
 		FS: yieldfs.Wrap(opened.flushPacer), DisableWAL: true, CacheSize: indexCacheSize, MemTableSize: memTableSize, MaxOpenFiles: openfiles.ReadShares().Database,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{options.Logger}, EventListener: opened.newFailureListener(),
-		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 2 * compactedSublevelCount, L0StopWritesThreshold: 48, MemTableStopWritesThreshold: maxMemTableCount, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newSequenceCollector},
 	}
