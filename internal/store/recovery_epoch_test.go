@@ -314,10 +314,11 @@ func TestLossOfAWaitingShardStartsBeforeItsIdleEntries(t *testing.T) {
 			cluster.transferLeadership(former, cluster.listOtherNodes(former)[0])
 			survivor := cluster.waitForLeader(0)
 			survivor.commitOperations("")
+			// A write is answered before the replica's committed position includes it.
+			require.NoError(t, survivor.store.waitForCommittedEntries(newContext(t), 0))
 			found := survivor.store.getReplica(0)
 			idleTime := found.committed.Load().GetPosition().GetCommitTime()
 			if isTruncated {
-				require.NoError(t, survivor.store.waitForCommittedEntries(newContext(t), 0))
 				found.snapshotIndex.Store(found.applier.applied.get().GetIndex())
 			}
 			require.NoError(t, survivor.store.options.Topology.Update(&nodepb.Topology{
