@@ -47,4 +47,4 @@ Such a record now reads only `sha256`. If it is bad for another reason, such as 
 
 ## The gateway
 
-The revocations had failed on healthy shards too, which is [another bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).
+The revocations had failed on healthy shards too, which is [an open bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).

@@ -29,6 +29,7 @@ func (c *writeCall) chargeRevocations() error {
 	} else if !c.mayWait {
 		return admit.ErrMustWait
 	}
+	c.unpaid = revocationCharge{}
 	err := c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 	// The limit may just have been raised.
 	if c.isProvisional && apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
@@ -36,9 +37,7 @@ func (c *writeCall) chargeRevocations() error {
 			err = c.writer.revocations.chargeWithoutCredit(c.ctx, c.principal, charge)
 		}
 	}
-	if err == nil {
-		c.unpaid = revocationCharge{}
-	} else if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
+	if apierror.ReasonOf(err) == tessalyv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED {
 		c.writer.metrics.limitedRevocations.Inc()
 	}
 	return err

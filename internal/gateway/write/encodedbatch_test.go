@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
+	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/admission/connlimit"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
@@ -189,4 +190,8 @@ func TestFewRevocationsByDigestDoNotWaitForTheirPrincipalsLargeBatches(t *testin
 		}
 		require.Greater(t, admittedCount, 1)
 	})
+}
+
+func buildDigestRevocation(secret string) *tessalyv1.Operation {
+	return &tessalyv1.Operation{Kind: &tessalyv1.Operation_RevokeToken{RevokeToken: &tessalyv1.RevokeTokenRequest{ImportedSha256: client.ComputeSHA256(secret)}}}
 }

@@ -22,7 +22,7 @@ func (c *writeCall) checkNativeTokenOrder() error {
 	if len(c.secrets) == 0 {
 		return nil
 	}
-	requestedIDs := mapRequestedIDs(c.listSearchedSecrets())
+	requestedIDs := mapRequestedIDs(c.selectNativeSecrets(func(*secretRevocation) bool { return true }))
 	for index, operation := range c.operations {
 		for _, text := range [...]string{operation.GetIssueToken().GetTokenId(), operation.GetRotateToken().GetTokenId(), operation.GetRotateToken().GetNewTokenId()} {
 			if text == "" {
@@ -83,11 +83,8 @@ func (c *writeCall) revokeNativeTokens(secrets []*secretRevocation) error {
 		digest := revocation.digestID.Digest()
 		byDigest[digest] = append(byDigest[digest], revocation)
 	}
-	ids, searchErr := c.findNativeTokens(secrets)
-	for _, revocation := range secrets {
-		revocation.nativeErr = cmp.Or(revocation.nativeErr, searchErr)
-	}
-	results, err := c.revokeIDs(c.ctx, ids...)
+	ids := c.findNativeTokens(secrets)
+	results, err := c.revokeIDs(ids...)
 	for position, result := range results {
 		for _, revocation := range byDigest[ids[position].Digest()] {
 			revocation.nativeUID = max(revocation.nativeUID, result.GetAccountUid())
@@ -108,8 +105,8 @@ func shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithCancel(ctx)
 }
 
-// findNativeTokens omits the imported tokens, which the request itself revokes. With an error, some may be missing.
-func (c *writeCall) findNativeTokens(secrets []*secretRevocation) (ids []token.ID, err error) {
+// findNativeTokens omits the imported tokens, which the request itself revokes.
+func (c *writeCall) findNativeTokens(secrets []*secretRevocation) (ids []token.ID) {
 	ctx, cancel := shortenTimeout(c.ctx)
 	defer cancel()
 	requestedIDs, digests := mapRequestedIDs(secrets), listDigests(secrets)
@@ -119,7 +116,10 @@ func (c *writeCall) findNativeTokens(secrets []*secretRevocation) (ids []token.I
 			ids = append(ids, id)
 		}
 	}
-	return ids, err
+	for _, revocation := range secrets {
+		revocation.nativeErr = cmp.Or(revocation.nativeErr, err)
+	}
+	return ids
 }
 
 // revokeWildcardIDs keeps every shard from creating a native token with one of the secrets under the principal's prefixes, so that a

@@ -18,19 +18,14 @@ const minLargeRequestBytes = 256 << 10
 
 // resolveReferences completes the operations that name a secret or omit a lifetime.
 func (c *writeCall) resolveReferences() error {
-	revocations, rotations := listSecretRevocations(c.operations), listRotationsWithoutLifetime(c.operations)
-	if len(revocations)+len(rotations) == 0 {
-		c.fingerprint = registry.ComputeFingerprint(c.operations)
-		return nil
-	} else if err := c.prepareToWait(); err != nil {
-		return err
+	writer, revocations, rotations := c.writer, listSecretRevocations(c.operations), listRotationsWithoutLifetime(c.operations)
+	if len(revocations)+len(rotations) > 0 {
+		if err := c.prepareToWait(); err != nil {
+			return err
+		}
 	}
 	c.secrets = revocations
-	return c.runResolution(func() error { return c.resolveOperations(revocations, rotations) })
-}
-
-func (c *writeCall) resolveOperations(revocations []*secretRevocation, rotations []*tessalyv1.RotateTokenRequest) error {
-	unresolved, err := c.writer.resolveSecrets(c.ctx, revocations)
+	unresolved, err := writer.resolveSecrets(c.ctx, revocations)
 	if err == nil {
 		err = c.checkNativeTokenOrder()
 	}

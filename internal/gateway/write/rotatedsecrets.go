@@ -23,10 +23,6 @@ func (c *writeCall) checkRotatedSecrets() error {
 	} else if err := c.prepareToWait(); err != nil {
 		return err
 	}
-	return c.runResolution(func() error { return c.checkRotatedAliases(ids, digests) })
-}
-
-func (c *writeCall) checkRotatedAliases(ids []token.ID, digests []token.Digest) error {
 	aliases, err := c.writer.options.State.ProveAliases(c.ctx, digests)
 	for position := 0; err == nil && position < len(aliases); position++ {
 		if alias := aliases[position]; alias.HasTombstone || !alias.Exists && alias.IsQuarantined {
@@ -43,7 +39,7 @@ func (c *writeCall) checkRotatedSecret(id token.ID, hasTombstone bool) error {
 	case !times.GetImported():
 		return ignoreTokenRejection(err)
 	case hasTombstone:
-		_, err := selectOnlyResult(c.revokeIDs(c.ctx, id))
+		_, err := selectOnlyResult(c.revokeIDs(id))
 		return err
 	default:
 		return apierror.New(tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the secret of token_id=%s predates a recovery whose loss no operator has accepted", id)

@@ -45,3 +45,19 @@ func TestRuleRevocationIsRefusedOnlyIfAnUnavailableShardMayHaveItsFirstAttempt(t
 		}
 	}
 }
+
+const availableShard, silentShard = 0, 1
+
+// findSecret returns a secret that starts with prefix, and whose digest selects shard.
+func findSecret(prefix string, shard uint32) (secret string, digest token.Digest) {
+	for secret = prefix; ; secret += "+" {
+		if digest, _ = token.ComputeImportedDigest(secret); digest.Slot().Shard(2) == shard {
+			return secret, digest
+		}
+	}
+}
+
+func buildTokenID(name string, digestShard uint32, slot token.Slot) token.ID {
+	_, digest := findSecret(name, digestShard)
+	return digest.BuildID(slot, token.ExpiryAt(time.Now().Add(time.Hour)))
+}

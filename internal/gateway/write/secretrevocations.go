@@ -7,14 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/internal/core/apierror"
 	"github.com/tessaly/registry/internal/core/registry"
 	"github.com/tessaly/registry/internal/core/requestid"
 	"github.com/tessaly/registry/internal/core/token"
-	"github.com/tessaly/registry/internal/gateway/index"
 	"github.com/tessaly/registry/internal/gateway/routing"
 )
 
@@ -31,8 +28,6 @@ type secretRevocation struct {
 	mayBeNative bool
 	// isWritten is set with hasTombstone if this call has committed the tombstone.
 	hasTombstone, isWritten bool
-	// isUnavailable is set if the digest's shard has not answered.
-	isUnavailable bool
 	// nativeUID and nativeErr are the result of revokeNativeTokens.
 	nativeUID uint64
 	nativeErr error
@@ -54,40 +49,18 @@ func listSecretRevocations(operations []*tessalyv1.Operation) (revocations []*se
 
 // resolveSecrets rewrites each revocation to name the imported token's ID, if the secret has an alias, and otherwise
 // its digest ID. It returns the latter. A stale alias may be one that a recovery lost, so each needs a proof.
-// With an error, it has still resolved the secrets of the shards that have answered.
 func (w *Writer) resolveSecrets(ctx context.Context, revocations []*secretRevocation) (unresolved []*secretRevocation, err error) {
-	byShard := make(map[*shard][]*secretRevocation)
-	for _, revocation := range revocations {
-		owner, err := w.findShard(revocation.digestID.Slot())
-		if err != nil {
-			return nil, err
-		}
-		byShard[owner] = append(byShard[owner], revocation)
-	}
-	var group errgroup.Group
-	for _, secrets := range byShard {
-		group.Go(func() error { return w.resolveSecretsOfShard(ctx, secrets) })
-	}
-	err = group.Wait()
-	return slices.DeleteFunc(slices.Clone(revocations), (*secretRevocation).hasAlias), err
-}
-
-func (w *Writer) resolveSecretsOfShard(ctx context.Context, revocations []*secretRevocation) error {
 	aliases, err := w.options.State.ProveAliases(ctx, listDigests(revocations))
-	for position, revocation := range revocations {
-		var alias index.Alias
-		if revocation.isUnavailable = err != nil; err == nil {
-			alias = aliases[position]
-		}
+	for position, alias := range aliases {
+		revocation, id := revocations[position], alias.ID
 		// A merge after a recovery can add a tombstone to an alias. The shard then still accepts only the token's ID.
-		id := alias.ID
 		if !alias.Exists {
-			id = revocation.digestID
+			id, unresolved = revocation.digestID, append(unresolved, revocation)
 		}
 		revocation.request.TokenId, revocation.request.ImportedSha256 = id.String(), ""
 		revocation.hasTombstone = alias.HasTombstone && !alias.Exists
 	}
-	return err
+	return unresolved, err
 }
 
 // matchEarlierResolution undoes resolveSecrets where an earlier attempt of the batch was refused a tombstone, and the secret has
@@ -190,14 +163,13 @@ func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
 			revocations, digestIDs = append(revocations, revocation), append(digestIDs, revocation.digestID)
 		}
 	}
-	results, err := c.revokeIDs(c.ctx, digestIDs...)
-	var unavailableErr error
+	results, err := c.revokeIDs(digestIDs...)
 	for position, result := range results {
 		switch revocation := revocations[position]; result.GetError().GetReason() {
 		case tessalyv1.ErrorReason_ERROR_REASON_UNSPECIFIED:
 			revocation.hasTombstone, revocation.isWritten = true, true
 		case tessalyv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
-			revocation.isUnavailable, unavailableErr = true, apierror.FromProto(result.GetError())
+			return apierror.FromProto(result.GetError())
 		case tessalyv1.ErrorReason_ERROR_REASON_OVERLOADED:
 			err = apierror.FromProto(result.GetError())
 		case tessalyv1.ErrorReason_ERROR_REASON_ALREADY_EXISTS:
@@ -205,7 +177,7 @@ func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
 		default:
 		}
 	}
-	if err = cmp.Or(unavailableErr, err); err != nil || len(imported) == 0 {
+	if err != nil || len(imported) == 0 {
 		return err
 	}
 	if _, err = c.writer.resolveSecrets(c.ctx, imported); err == nil {
@@ -215,12 +187,12 @@ func (c *writeCall) settleSecrets(unresolved []*secretRevocation) error {
 }
 
 // revokeIDs revokes IDs ahead of the request, and returns one result for each.
-func (c *writeCall) revokeIDs(ctx context.Context, ids ...token.ID) ([]*tessalyv1.WriteResult, error) {
+func (c *writeCall) revokeIDs(ids ...token.ID) ([]*tessalyv1.WriteResult, error) {
 	operations, prepared := make([]*tessalyv1.Operation, len(ids)), make([]registry.Prepared, len(ids))
 	for position, id := range ids {
 		operations[position], prepared[position].Slot = buildIDRevocation(id), id.Slot()
 	}
-	return c.sendIdempotent(ctx, operations, prepared)
+	return c.sendIdempotent(c.ctx, operations, prepared)
 }
 
 func buildIDRevocation(id token.ID) *tessalyv1.Operation {
