@@ -23,3 +23,6 @@ Traefik router there needs `remove-admin-token`. Traefik evaluates two more regu
 
 **Tests.** `TestNginxRouteAddsToTheRequirementOfThePath`, `TestTraefikRouterBelowAdminRequiresItsOwnScope` and
 `TestBroadTraefikRouterDoesNotOpenTheAdminPaths`, each on both shipped files. The last has the open case as an expected failure.
+
+**A regression of the fix.** A model-run test added a catch-all to nginx's map. The check's subrequest matched it too, and overwrote the requirement of `/admin`. A second map now
+exempts the subrequest's paths. `TestCatchAllInTheNginxMapDoesNotOpenTheAdminPaths` fails without it.

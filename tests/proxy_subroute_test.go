@@ -127,3 +127,10 @@ func TestBroadTraefikRouterDoesNotOpenTheAdminPaths(t *testing.T) {
 		assert.NotEqual(t, http.StatusOK, users[0].sendRawTarget("/admin/a.bak", c.tokens["database"]).statusCode)
 	})
 }
+
+func TestCatchAllInTheNginxMapDoesNotOpenTheAdminPaths(t *testing.T) {
+	c := startRouteCluster(t)
+	users := c.startNginxWithRoutes(`default "&scope=database:admin"; `, nil)
+	c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/admin", "/Admin/users")
+	c.assertAdmitsOnly(t, users, databaseTokenNames, http.StatusForbidden, "/orders", "/_TESSALY", "/_tessaly.html")
+}
