@@ -32,12 +32,16 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [The agent answered 403 for its own certificate, and 503 on a half-closed connection](bug-agent-blamed-the-callers-token.md)
 - [The agent and a gateway disagreed on a secret that is not UTF-8](bug-agent-differs-for-a-secret-that-is-not-utf-8.md)
 - [The agent obtained no token through a load balancer](bug-agent-ignored-its-profile.md)
+- [The agent was ready with an expired token](bug-agent-was-ready-with-an-expired-token.md)
 - [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
 - [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
 - [`recovery approve` succeeded although a shard still waited](bug-approval-succeeded-without-a-shard.md)
 - [Archived bytes counted twice against the vault's space](bug-archived-bytes-counted-twice.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)
+- [The Go client never completed a long batch of revocations by SHA-256](bug-attempt-timeout-never-grew.md)
+- [An auditor's timeline printed errors, and a rule expired in 2106](bug-auditor-and-event-output.md)
 - [Backups from before the bootstrap served an empty shard](bug-backup-from-before-the-bootstrap.md)
+- [Backups from a pending recovery skipped the cold-start wait](bug-backups-from-a-pending-recovery.md)
 - [An overload of batches was never refused](bug-batch-overload-collapses-goodput.md)
 - [A restore's block ended on each shard as it finished](bug-block-ended-per-shard.md)
 - [`--block` of an expired token gave its account access back](bug-block-of-an-expired-token.md)
@@ -47,6 +51,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A restore brought back a blocked thief's undone tokens](bug-blocked-principals-writes-came-back.md)
 - [A store that was killed during the bootstrap left a shard waiting](bug-bootstrap-replica-from-a-contact.md)
 - [A brief delay moved a store's leaders, and balancing moved more](bug-brief-delay-moves-leaders.md)
+- [A broad route opened the admin paths](bug-broad-route-opened-the-admin-paths.md)
 - [Reads of a bucket were sequential](bug-bucket-reads-were-sequential.md)
 - [The memory budgets ignored the limit of the process](bug-budgets-ignore-memory-limit.md)
 - [Imports and restores outran a vault copy](bug-bulk-work-outran-a-vault-copy.md)
@@ -70,11 +75,14 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Idle connections made a store exit under a low limit on open files](bug-connections-exhaust-open-files.md)
 - [The console acted on something other than what it showed](bug-console-acts-on-other-state.md)
 - [The console did not report the writes that a job undid](bug-console-hid-overridden-writes.md)
+- [The console omitted what an operator needs to read it](bug-console-omitted-context.md)
 - [Copied objects stayed unlocked](bug-copied-objects-stayed-unlocked.md)
+- [A vault copy backfilled 64 KiB per round trip](bug-copies-exchanged-64-kib-per-round-trip.md)
 - [Moves and snapshots could fill a store's disk](bug-copies-filled-a-disk.md)
 - [Copies took each other's images](bug-copies-took-each-others-images.md)
 - [A copy that was put back from a backup lacked later holds](bug-copy-from-a-backup-lacked-holds.md)
 - [A copy had a lost revocation after its one report](bug-copy-had-a-revocation-after-its-report.md)
+- [A copy keeps an abandoned branch restorable](bug-copy-keeps-an-abandoned-branch.md)
 - [A copy with a gap approved undone writes](bug-copy-with-a-gap-approved-undone-writes.md)
 - [A crash after an epoch's image lost the stores' backlog](bug-crash-after-an-epochs-image-lost-the-backlog.md)
 - [A store in a crash loop was never replaced](bug-crash-loop-was-never-replaced.md)
@@ -92,6 +100,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A denied certificate and a removed node kept their access](bug-denied-certificate-kept-its-access.md)
 - [An operator that the stores denied could open and cancel restores](bug-denied-operator-opens-restore.md)
 - [A denied vault operator sometimes got exit code 3](bug-denied-vault-operator-looked-unavailable.md)
+- [`dev start` skipped a node that was exiting](bug-dev-start-skipped-an-exiting-node.md)
 - [A revocation by SHA-256 was acknowledged, and its native token stayed valid](bug-digest-revocation-after-a-refusal.md)
 - [A disable split a merged rotation](bug-disable-split-a-merged-rotation.md)
 - [The vault's disk queue had no bound on a wait](bug-disk-queue-delayed-the-vault.md)
@@ -104,22 +113,26 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A dry run omitted the refusal for seals](bug-dry-run-omitted-seal-refusal.md)
 - [Two processes of one store superseded each other](bug-duplicate-processes-supersede-each-other.md)
 - [A seed of an earlier release set no quarantine](bug-earlier-seed-set-no-quarantine.md)
+- [A JWT with the algorithm `Ed25519` was refused](bug-ed25519-algorithm-was-refused.md)
 - [A vault copy without history passed its verification](bug-empty-copy-passed-verification.md)
 - [An empty list of scopes granted every scope](bug-empty-scope-list-grants-every-scope.md)
 - [A recovery applied an old log on top of a snapshot](bug-epoch-applied-an-old-log-over-a-snapshot.md)
 - [An epoch started below the sequences of earlier ones](bug-epoch-below-earlier-sequences.md)
 - [An epoch discarded the vault's backlog](bug-epoch-discarded-vault-backlog.md)
+- [Backups from before an approval start their epoch again](bug-epoch-gets-a-second-first-state.md)
 - [A follower of the vault's events kept its expired certificate](bug-event-follower-kept-its-certificate.md)
 - [`vault events --limit` hid a temporary gap](bug-event-limit-hid-a-gap.md)
 - [A blocked thief's token came back once its issuance had expired](bug-expired-issuance-needed-no-acceptance.md)
 - [An expired token was valid after the clocks stepped forward](bug-expired-token-valid-after-a-clock-step.md)
 - [A store whose flushes failed kept running](bug-failed-flush-keeps-store-running.md)
 - [A failed forced recovery took effect at a restart](bug-failed-force-took-effect-later.md)
+- [A few revocations by SHA-256 were refused behind their principal's bulk work](bug-few-revocations-waited-for-bulk-work.md)
 - [A finished restore was open again after a recovery](bug-finished-restore-reopened.md)
 - [A node of the first release was admitted after an import](bug-first-release-node-after-an-import.md)
 - [Three fixes each broke a kind of repeat](bug-fixes-broke-three-kinds-of-repeat.md)
 - [A flood filled the stores' disks between two samples](bug-flood-filled-a-disk-between-samples.md)
 - [A foreign object could take a segment's name](bug-foreign-object-took-a-segment-name.md)
+- [A volume size such as 1.2Ti blocked every upgrade](bug-fractional-volume-size-blocked-upgrades.md)
 - [Four gaps in the rules for lifetimes](bug-gaps-in-the-rules-for-lifetimes.md)
 - [A gateway that could not write its topology kept the old one](bug-gateway-kept-an-unwritable-topology.md)
 - [A gateway that was replaced in another zone could not start again](bug-gateway-kept-its-previous-zone.md)
@@ -133,6 +146,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An HTTP/2 client that wrote before it read was deadlocked](bug-http2-client-that-writes-first-deadlocks.md)
 - [Unread HTTP/2 control frames were outside the memory budgets](bug-http2-control-frames-unbounded.md)
 - [Incomplete HTTP/2 headers had no timeout of their own](bug-http2-headers-have-no-timeout.md)
+- [A copy with only idle entries won a recovery](bug-idle-entries-won-among-the-copies.md)
 - [Introspection ignored a misspelled requirement, and a search refused its filters](bug-ignored-http-parameters.md)
 - [An ignored range looked like corruption](bug-ignored-range-looked-like-corruption.md)
 - [The check of an image repeated for ever, or waited without an alarm](bug-image-check-repeated-or-waited-silently.md)
@@ -170,10 +184,14 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A lost revocation by SHA-256 came back without all of its tokens](bug-lost-wildcard-misses-tokens.md)
 - [A malformed batch used up the revocation limit](bug-malformed-batch-uses-revocation-limit.md)
 - [A snapshot of a machine's memory skipped the cold-start wait](bug-memory-snapshot-skips-the-wait.md)
+- [A voter from a snapshot of its memory votes without its later acknowledgements](bug-memory-snapshot-votes.md)
+- [A merge during the cold-start wait counted as a write](bug-merge-counted-as-a-write.md)
 - [A merge revoked a deleted token from after a rollback](bug-merge-revoked-a-deleted-token-after-a-rollback.md)
 - [A merged rotation outlasted a restore](bug-merged-rotation-outlasted-a-restore.md)
+- [The HTTP middleware left the files of multipart uploads](bug-middleware-left-multipart-files.md)
 - [The middleware ended a TLS download late, and ran handlers that it could not watch](bug-middleware-timing-at-its-limits.md)
 - [The migration guide did not say that it omits tokens with null scopes](bug-migration-guide-omits-null-scopes.md)
+- [A store that the majority did not need filled its disk and exited](bug-minority-disk-filled-up.md)
 - [The writes of a thief's admin token counted as legitimate](bug-minted-admin-tokens-were-legitimate.md)
 - [A copy that missed an epoch reported billions of missing entries](bug-missed-epoch-reported-as-missing-entries.md)
 - [A restore accepted a mistyped principal to block](bug-mistyped-block-was-accepted.md)
@@ -185,6 +203,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A vault copy took needless images after an outage](bug-needless-image-after-an-outage.md)
 - [A cluster that was bootstrapped again is stopped by the former one's recovery](bug-new-cluster-is-stopped-by-a-former-recovery.md)
 - [New fields in JSON responses had no upgrade step](bug-new-json-fields-lacked-an-upgrade-step.md)
+- [An OAuth library reported a committed revocation as failed](bug-oauth-library-fails-after-a-revocation.md)
 - [The refusal of a secret with a line break had no upgrade step](bug-oauth-line-break-lacked-an-upgrade-step.md)
 - [An OAuth revocation of a saved token succeeded without effect](bug-oauth-revocation-without-effect.md)
 - [Old addresses after a replacement or a change of address](bug-old-addresses-after-replacement.md)
@@ -200,6 +219,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [An upload and a unary call outlived their token's revocation](bug-open-request-outlived-its-revocation.md)
 - [An opened epoch dropped its first writes](bug-opened-epoch-dropped-its-first-writes.md)
 - [A vault outage discarded history that fitted on the disks](bug-outage-discarded-history-that-fitted.md)
+- [The outgoing voters committed a write after a change of voters](bug-outgoing-voters-committed-alone.md)
 - [One Go client executed a chosen request ID twice](bug-overlapping-repeat-runs-twice.md)
 - [An overloaded gateway did not recover until the writes stopped](bug-overloaded-gateway-does-not-recover.md)
 - [An overloaded gateway answered a stream's checks only after their timeout](bug-overloaded-stream-answers-late.md)
@@ -210,6 +230,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A repeated revocation by secret was blocked by its own reservation](bug-own-reservation-blocks-repeated-revocation.md)
 - [A pause of the gateway counted as a check stream's backlog](bug-pause-counted-as-check-backlog.md)
 - [The backlog of a pause counted as an overload](bug-pause-started-an-overload.md)
+- [A paused leader took writes on voters that had rebooted](bug-paused-leader-kept-its-proof.md)
 - [A paused zone exhausted a check's timeout](bug-paused-zone-exhausts-check-timeout.md)
 - [A damaged index or a full disk made Pebble panic](bug-pebble-panics.md)
 - [A vault copy signed a gap as permanent although another copy had entries inside it](bug-permanent-gap-skips-run-of-another-copy.md)
@@ -233,6 +254,8 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A rebuild took an unchecked image](bug-rebuild-took-an-unchecked-image.md)
 - [Reconnecting callers collapsed an overloaded gateway](bug-reconnects-collapsed-an-overloaded-gateway.md)
 - [A recovery ignored a store that the survivor did not list](bug-recovery-ignored-an-unlisted-store.md)
+- [A recovery missed the writes in a truncated log](bug-recovery-missed-truncated-writes.md)
+- [A recovery takes no revocation from a gateway](bug-recovery-takes-no-revocation-from-a-gateway.md)
 - [A recreated parent gave its child a scope of a kept write](bug-recreated-parent-gains-a-kept-scope.md)
 - [The cost of a refill grew with the square of the epochs](bug-refill-cost-grew-with-the-square-of-the-epochs.md)
 - [The refill of one shard delayed the others](bug-refill-of-one-shard-delayed-the-others.md)
@@ -304,6 +327,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [`vault revocations` read a copy that was being refilled](bug-revocations-from-a-refilling-copy.md)
 - [A revoked admin token's write committed 25 seconds later](bug-revoked-admin-token-commits-later.md)
 - [A rolled-back shard took writes, served stale reads and won a recovery](bug-rolled-back-shard-took-writes.md)
+- [A rolled-back source passed for the newer history](bug-rolled-back-source-passed-for-newer.md)
 - [A token that was rotated during a restore regained a withdrawn scope](bug-rotation-during-restore-regains-scope.md)
 - [A rotation replaced a 30-day token with one of a minute](bug-rotation-guessed-a-lifetime.md)
 - [A batch of rotations ran at a revocation's priority before it was charged](bug-rotations-read-before-their-charge.md)
@@ -315,10 +339,12 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A secret's second import escaped its lost revocation](bug-second-import-escaped-a-lost-revocation.md)
 - [A repeated revocation of a secret returned another commit time](bug-secret-revocation-had-two-commit-times.md)
 - [A trusted seed gave up on absent voters after 3 s](bug-seed-gave-up-on-absent-voters.md)
+- [The edge gateways' seed resolved to admin and agent pods](bug-seed-resolved-to-admin-and-agent-pods.md)
 - [A series of principals could fill the vault](bug-series-of-principals-filled-the-vault.md)
 - [A shard without a survivor blocked the recovery of the others](bug-shard-without-survivor-blocked-others.md)
 - [A recovered shard lacked a revocation that the other shards had](bug-shared-revocation-lost-on-one-shard.md)
 - [SIGTERM cut the requests in progress](bug-sigterm-cuts-requests.md)
+- [A silent nameserver failed a process's first check](bug-silent-nameserver-fails-a-first-check.md)
 - [The simulation failed at random](bug-simulation-false-alarms.md)
 - [A single check waited for a turn of every busy stream](bug-single-check-waited-for-every-stream.md)
 - [A forced recovery copied too much, from too few stores](bug-slow-forced-recovery.md)
@@ -350,6 +376,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A superseded process reported a revoked token as valid](bug-superseded-process-answers.md)
 - [The `survives` line promised a failure that stopped the cluster](bug-survives-line.md)
 - [A restore's target time could expire while the job ran](bug-target-expired-during-a-restore.md)
+- [A blocked principal's own token counted as another remover](bug-thiefs-token-counted-as-another-remover.md)
 - [The token endpoint answered from an outdated index](bug-token-endpoint-stale-index.md)
 - [`/v1/auth` accepted a token followed by U+00A0](bug-token-followed-by-unicode-space.md)
 - [`token import` misread some files](bug-token-import-misreads-files.md)
@@ -357,6 +384,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A tombstone revoked a native token](bug-tombstone-revokes-native-token.md)
 - [A move handed the leadership to a lagging follower again and again](bug-transfer-to-lagging-follower.md)
 - [Trusting a disk missed the evidence of a copy with a gap](bug-trust-missed-vault-evidence.md)
+- [Trusting disks needed the report of only one copy](bug-trust-needed-only-one-copy.md)
 - [Trusting too few disks reported success](bug-trust-reported-false-success.md)
 - [A trusted older disk served revoked tokens](bug-trusted-disk-without-quarantine.md)
 - [The command line accepted a lifetime below the minimum](bug-ttl-below-the-minimum.md)
@@ -364,6 +392,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Two epochs of a vault outage stayed unrestorable](bug-two-epochs-stayed-unrestorable.md)
 - [Two wrong clocks outvoted a correct one](bug-two-wrong-clocks.md)
 - [A shard stops although two zones run](bug-two-zones-do-not-serve.md)
+- [One unavailable shard keeps a batch from revoking tokens on the others](bug-unavailable-shard-blocked-a-batchs-revocations.md)
 - [The uncommitted tail of a log escaped a lost revocation](bug-uncommitted-tail-escaped-revocation.md)
 - [An undecoded batch took the wrong turn](bug-undecoded-batch-took-the-wrong-turn.md)
 - [Unicode letter case bypassed the admin scope](bug-unicode-case-bypassed-the-admin-scope.md)
@@ -383,6 +412,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A vault node did not start on a full disk](bug-vault-node-did-not-start-on-a-full-disk.md)
 - [A vault outage stopped writes on small disks](bug-vault-outage-stops-writes.md)
 - [A pause of the vault looked like a stopped cluster clock](bug-vault-pause-looked-like-a-stopped-clock.md)
+- [The vault counted neither inodes nor the objects' own volume](bug-vault-volumes-had-no-reserve.md)
 - [A manual verification blocked backfills, images and expiry](bug-verification-blocked-maintenance.md)
 - [A verification hung on a stalled copy](bug-verification-hung-on-a-stalled-copy.md)
 - [A verification passed with a lost segment](bug-verification-passed-with-a-lost-segment.md)

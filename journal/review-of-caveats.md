@@ -1,7 +1,8 @@
 # A model-run review of the manual's caveats
 
 A model read every warning in `docs/`, and listed those that describe a wrong result under default settings but are neither a known issue nor an assumption of the guarantees.
-Nothing was run, and none has been fixed yet. The worst come first.
+Nothing was run. The worst come first. Since then, the OAuth row and most of "Add a route" have been fixed. The rows on an unknown token, the issuer's keys and a revocation that only a gateway knows
+have become known issues with tests. The others are unchanged.
 
 A credential or a request passes:
 
