@@ -133,3 +133,37 @@ The link proxy withholds bytes and never discards them, even if their sender has
 
 Making c1 the leader in the second test too was tried first. The mutant then failed only 1 of 6 runs, probably because the backups' leader takes the same term as the lost entry, which it then does not overwrite.
 The first test still fails 3 of 3 runs if any one voter may end the wait. Both passed 30 of 30 runs on saturated cores, and 10 of 10 with the race detector. Their assertions are unchanged.
+
+`TestDemotedVoterDoesNotEndTheWaitOfBackups` had accepted either refusal after the same contradiction. Its isolated voter is now the leader too, and it requires the cold-start wait again. It passed 30 of 30 runs, and 10 of 10 with the
+race detector. It fails 3 of 3 runs without the two rules that it was written for.
+
+## A position that lagged behind a write's answer
+
+`TestLossOfAWaitingShardStartsBeforeItsIdleEntries` failed 24 of 150 runs on the day that it was added. It read the time of its idle entry from the replica's committed position, which can still be the previous entry's when the
+write is answered. It now waits for the entry first, and then passed 135 of 135 runs. Its assertions are unchanged.
+
+## Repeating the tests that were added or changed since f6611218
+
+A model ran them on seven saturated cores, with two to five times as many clusters per core as CI has. The machine's load average was 140 to 400. The small-disk tests and those of the charts are not included.
+
+| Group | Commit | Tests | Runs of each | Runs | Failures |
+|---|---|---|---|---|---|
+| In-process, race detector | 8c0d2d20 | 201 | 37 to 52, but 7 to 12 for the 17 most expensive | 8,749 | 3, by starvation |
+| Those 17, without it | 8c0d2d20 | 17 | 20 to 30 | 370 | 0 |
+| Older timing-dependent in-process tests, race detector | 8c0d2d20 | 6 | 50 | 300 | 0 |
+| Later in-process tests, race detector | Three commits through ce39feba | 53 | 50 | 2,650 | 10, the lagging position |
+| The later ones of the store, Raft and the local cluster, without it | ad0f76ff | 18 | 100 to 125 | 1,875 | 14, the same |
+| The mutants of `TestHistoryTestsDetectRemovedRules` | 8c0d2d20, ad0f76ff | 44, 46 | 20, 8 | 1,248 | 0 |
+| The two unit mutants that need a cluster | 8c0d2d20 | 2 | 28, 40 | 68 | 0 survived |
+| Processes: cold starts | 8c0d2d20 | 11 | 8 to 28 | 148 | 0 |
+| Processes: the other changed tests | 8c0d2d20 | 22 | 14 | 308 | 0 |
+| Both groups, race detector | 8c0d2d20 | 33 | 5 | 165 | 0 |
+| Processes: later tests, with proxies, the console and a bucket | 4deeaa11 | 9 | 16 | 144 | 5, before the console's modules were installed |
+| Processes: recoveries and cold starts | ad0f76ff | 80 | 2 to 3 | 165 | 0 |
+| The same, race detector | ad0f76ff | 79 | 1 | 79 | 0 |
+| Processes: older timing-dependent tests and later ones, race detector | ad0f76ff | 9 | 1 | 9 | 0 |
+
+`TestStatusShowsTheDrainOfItsTopologyVersion` had the three failures. Its four nodes shared a small part of one core and stalled for over 10 s, so a command found no leader for its whole minute. With more CPU the test takes 3 to 15 s, and
+did not fail. Two test processes reached the experiment's own timeout of 14 minutes in the same period.
+
+The race detector's own crash (`CHECK failed: tsan_rtl.cpp:346`), seen once in about 1,700 runs of `TestLatencyReturnsToTheTargetAfterABurst`, did not recur in 52 runs. Its cause is unknown.

@@ -61,6 +61,26 @@ original sequence, and reports `revocations_reapplied=1`. The test first expecte
 | `TestLargestRequirementsFitTheirMessages`, `TestRestoreReturnsEveryStoredFormatAndSize`, the connection of `verify` | Slowness: their timeouts are longer. | They assert no duration. |
 | The simulation's heap limit | A run that allocates garbage without end now reaches the seed's timeout instead. | The sandbox collects garbage. |
 
+## Later changes, from 96b41215 through 15478a2d
+
+Another model read the hunks of these commits that remove or alter a line of a Go test. It wrote the three changes to the cold-start tests that [the record of unstable tests](flaky-tests.md#a-healed-partition-delivers-what-it-withheld)
+describes, so it is not their second reader.
+
+| Change | Result |
+|---|---|
+| `TestLateVoterDoesNotEndTheWaitOfBackups` slept for 1 s instead of awaiting the archive | Its assertions were the same, but it detected its bug in only 3 of 6 runs. It now does in 6 of 6. |
+| `TestDemotedVoterDoesNotEndTheWaitOfBackups` accepted either refusal | It is strict again. |
+| `TestOneCallerCannotExhaustTheMemoryOfCalls` waits until the node knows its cap | As strict for a node with a known cap. No test lowers the cap after a load has filled the budget. |
+| `checkOverload` has another comment, and the limiter takes its base latency from the first batch to finish | As strict. `TestOvertakenFirstBatchDoesNotRaiseTheTarget` covers the fault that the order hid. |
+| The mocks of the registry and the vault copies in `internal/cli`, the new parameter of `BeginBatch`, the fixtures of blocked writes, the token file and the name cache | As strict. Every assertion remains. |
+| `TestColdStartRule*`, their mutants, and `TestEpochPrefersTheVaultToARolledBackLogWithoutLaterWrites` | Stricter, by more cases. |
+| `TestRepeatOfAnInterruptedRuleRevocationSparesTheSuccessor` | Stricter. Its allowed failure is now an assertion. |
+| The tests of proxy routes | They follow an intended change, and now run both shipped files with four tokens. |
+| `TestAuditorReadsEventsAndChangesNothing` also allows `FindEarlierWrites` | It follows an intended change. The list is still exact. |
+
+Two looser tests were run without their repeats on saturated cores. `TestOutputQueuesAreChargedToABudget` passed 30 of 30 runs. `TestGatewayJoinsAndLeavesByItself` passed 30 of 30, and 10 of 10 with the race detector. They keep
+the repeats: each had failed before for a cause that is still there, and 30 runs do not exclude a failure rate of 5%. The flood of checks and the other looser tests were not tried.
+
 ## Tests that were loosened before 61c3ceb4
 
 | Commits | Subject | Strict again? |
