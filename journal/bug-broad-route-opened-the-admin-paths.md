@@ -26,3 +26,6 @@ Traefik router there needs `remove-admin-token`. Traefik evaluates two more regu
 
 **A regression of the fix.** A model-run test added a catch-all to nginx's map. The check's subrequest matched it too, and overwrote the requirement of `/admin`. A second map now
 exempts the subrequest's paths. `TestCatchAllInTheNginxMapDoesNotOpenTheAdminPaths` fails without it.
+
+**Rewrites are still open.** The same test reached `/admin` through a route that rewrites another path, as it could before the fix. A user's own location runs no shipped line after its rewrite, and the check's
+subrequest cannot read its parent's `$uri`. No fix was tried. `TestRewriteToAnAdminPathRequiresItsScope` is expected to fail.

@@ -48,3 +48,5 @@ Such a record now reads only `sha256`. If it is bad for another reason, such as 
 ## The gateway
 
 The revocations had failed on healthy shards too, which is [an open bug](bug-unavailable-shard-blocked-a-batchs-revocations.md).
+
+A model-run test then found that `"revoked": 1` as a JSON number was a bad record, although the manual lists `1`. It is now accepted. A later record that cannot be parsed at all still does not keep its secret from being imported.

@@ -31,3 +31,5 @@ RFC 7009 section 2.2 prescribes 200 for an invalid token, since the purpose of t
 The search runs only if no token has the text itself. `TestOAuthRevokesAnImportedSecretWithTextAroundIt` has the new cases, which failed before.
 
 **Cost.** Unknown text with separators needs the shards of up to 1,024 parts, and gives 503 during a quarantine. With over 43 separators it gives 400, after its tombstone has committed. A secret that touches a letter, a digit or one of `-._~+/` is not found, nor is one that is not imported yet.
+
+A model-run test of that fix found that a caller with a client secret still got 200. Its path now searches the text too, and `TestWorkloadRevokesInvalidTokens` has the case.

@@ -25,7 +25,7 @@ func TestWorkloadRevokesInvalidTokens(t *testing.T) {
 	const importedSecret = "secret-of-another-system-0123456789"
 	digest := sha256.Sum256([]byte(importedSecret))
 	c.requireImport(client.ImportImported, client.ImportedToken{Account: ledgerAccount, SHA256: hex.EncodeToString(digest[:]), ExpireTime: time.Now().Add(time.Hour)})
-	for _, validToken := range []string{plain.Token, importedSecret, `"` + importedSecret + `"`} {
+	for _, validToken := range []string{plain.Token, importedSecret, `"` + importedSecret + `"`, "Authorization: Bearer " + importedSecret} {
 		require.Equal(t, http.StatusBadRequest, revoke(validToken))
 	}
 	for _, invalidText := range []string{plain.Token[:len(plain.Token)-1], "unknown-secret-of-another-system"} {

@@ -134,3 +134,13 @@ func TestCatchAllInTheNginxMapDoesNotOpenTheAdminPaths(t *testing.T) {
 	c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/admin", "/Admin/users")
 	c.assertAdmitsOnly(t, users, databaseTokenNames, http.StatusForbidden, "/orders", "/_TESSALY", "/_tessaly.html")
 }
+
+func TestRewriteToAnAdminPathRequiresItsScope(t *testing.T) {
+	c := startRouteCluster(t)
+	// The key has two locations: one that rewrites, and a broad one.
+	users := c.startNginxWithRoutes("", map[string]string{`^~ /v1/ { rewrite ^/v1(/.*)$ $1 last; } location ~ \.php$`: ""})
+	c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/v1/admin", "/admin/a.php")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		c.assertAdmitsOnly(t, users, applicationTokenNames, http.StatusForbidden, "/v1/admin/a.php")
+	})
+}

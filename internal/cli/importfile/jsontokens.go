@@ -79,7 +79,7 @@ func decodeJSONField(decoder *jx.Decoder, index int) (string, error) {
 		return decodeDocumentString(decoder)
 	case valueType == jx.String:
 		return decoder.Str()
-	case valueType == jx.Array && (index == fieldScopes || index == fieldAudiences), valueType == jx.Bool && index == fieldRevoked,
+	case valueType == jx.Array && (index == fieldScopes || index == fieldAudiences), (valueType == jx.Bool || valueType == jx.Number) && index == fieldRevoked,
 		(valueType == jx.Array || valueType == jx.Object) && index == fieldDocument:
 		text, err := decoder.Raw()
 		return strings.TrimSpace(string(text)), err

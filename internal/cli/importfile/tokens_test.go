@@ -26,6 +26,7 @@ func TestTokenFilesAsPeopleSaveThemGiveTheSameRecords(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"PostgreSQL": exported, "JSON Lines": jsonLines, "UTF-16": utf16, "CR": strings.ReplaceAll(exported, "\n", "\r"),
+		"JSON with a number":            strings.Replace(jsonLines, "true", "1", 1),
 		"BOM, CRLF and blank rows":      ByteOrderMark + strings.ReplaceAll("\n"+exported, "\n", "\r\n,,,,,\r\n\r\n"),
 		"JSON with a BOM and CRLF":      ByteOrderMark + strings.ReplaceAll("\n"+jsonLines, "\n", "\r\n\r\n"),
 		"a title, semicolons and space": "Tokens\nsep=;\n SHA256; Account; Expire Time; Scopes; Audiences; Revoked;\n$1; a/b ;2030-01-31 12:00:00.5+00;read write;\"[\"\"x,y\"\"]\";FALSE;\n$2;;;;;TRUE;",

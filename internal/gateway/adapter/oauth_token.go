@@ -78,5 +78,11 @@ func (s *Services) revokeAsHolder(request *http.Request, authorization, tokenFor
 		return failure
 	}
 	callerSecret := token.ParseBearer(strings.Join(authorization, ""))
-	return s.Workloads.RevokeOwnToken(request.Context(), tokenForms, strings.TrimSpace(callerSecret), failure)
+	if err := s.Workloads.RevokeOwnToken(request.Context(), tokenForms, strings.TrimSpace(callerSecret), failure); err != nil {
+		return err
+	} else if _, err := token.Parse(tokenForms[len(tokenForms)-1]); err == nil {
+		return nil
+	}
+	// Only an authenticated client succeeds with text that is no token.
+	return s.rejectEmbeddedSecret(request.Context(), tokenForms)
 }
