@@ -38,7 +38,14 @@ And the floor of a restore, an eighth of the minimum, could lie below the 16 MiB
 
 **The first version left too little for a restart.** In 2 of 100 runs of `TestUnpacedFloodStopsBeforeTheDisksAreFull`, a store stopped at its floor of 12 MiB, was restarted, and refused to start below 16 MiB.
 A start now needs a third of the floor. A store that a quorum needs also stops catching up at two thirds of it, since a peer's restart could otherwise take it to zero.
-That rule at first made writes time out instead of being refused, in 3 of 37 runs of `TestStoresWithoutAFreeByteRefuseWritesAndResume`. Such a store now reports that its log waits, and takes a short lag in any case.
+That rule at first made writes time out instead of being refused, in 3 of 37 runs of `TestStoresWithoutAFreeByteRefuseWritesAndResume`. Such a store now takes a short lag in any case.
+
+**Two regressions**, found by an independent model-run test on processes. Both made every revocation time out.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A store with 28 MiB free had missed 300 KB, and another store stopped. | The limit on catching up had no end. | It lasts for 4 s after the disk became exhausted (`TestExhaustedDiskDefersACatchUpOnlyBriefly`). |
+| A store had 44 MiB free, and the link between the other two was cut. | It heard both, and took them for a quorum. | A leader reports the groups that lack an active quorum without stalled disks, or have not committed for a second (`TestFullDiskTakesTheEntriesThatItsLeaderCannotCommitOtherwise`). |
 
 **Tests.** `TestStoreWithASmallerDiskFallsBehindAndCatchesUp` and `TestStoresWithoutAFreeByteRefuseWritesAndResume` run processes, and a store exits in each without the fix. `TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds`,
 `TestWriteThatAFullDiskRefusesIsRepeated`, `TestFlushWaitsForSpace` and `TestCompactionLeavesTheSpaceOfTheMemtables` check the rules.

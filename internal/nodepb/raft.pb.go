@@ -634,6 +634,8 @@ type StoreHealth struct {
 	Groups        []uint32 `protobuf:"varint,12,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	Terms         []uint64 `protobuf:"varint,13,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	CommitIndexes []uint64 `protobuf:"varint,14,rep,packed,name=commit_indexes,json=commitIndexes,proto3" json:"commit_indexes,omitempty"`
+	// The groups that the sender leads, and that cannot commit without a store whose disk is stalled or full.
+	BlockedGroups []uint32 `protobuf:"varint,15,rep,packed,name=blocked_groups,json=blockedGroups,proto3" json:"blocked_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +757,13 @@ func (x *StoreHealth) GetTerms() []uint64 {
 func (x *StoreHealth) GetCommitIndexes() []uint64 {
 	if x != nil {
 		return x.CommitIndexes
+	}
+	return nil
+}
+
+func (x *StoreHealth) GetBlockedGroups() []uint32 {
+	if x != nil {
+		return x.BlockedGroups
 	}
 	return nil
 }
@@ -2019,7 +2028,7 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\"J\n" +
 	"\x14ConfirmationResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xb5\x03\n" +
+	"\tconfirmed\x18\x02 \x03(\bR\tconfirmed\"\xdc\x03\n" +
 	"\vStoreHealth\x12!\n" +
 	"\fsync_latency\x18\x01 \x01(\x03R\vsyncLatency\x12\x19\n" +
 	"\bcan_lead\x18\x02 \x01(\bR\acanLead\x12\x18\n" +
@@ -2037,7 +2046,8 @@ const file_internal_nodepb_raft_proto_rawDesc = "" +
 	"\fon_probation\x18\v \x01(\bR\vonProbation\x12\x16\n" +
 	"\x06groups\x18\f \x03(\rR\x06groups\x12\x14\n" +
 	"\x05terms\x18\r \x03(\x04R\x05terms\x12%\n" +
-	"\x0ecommit_indexes\x18\x0e \x03(\x04R\rcommitIndexesJ\x04\b\x04\x10\x05\"\xe0\x01\n" +
+	"\x0ecommit_indexes\x18\x0e \x03(\x04R\rcommitIndexes\x12%\n" +
+	"\x0eblocked_groups\x18\x0f \x03(\rR\rblockedGroupsJ\x04\b\x04\x10\x05\"\xe0\x01\n" +
 	"\x11RaftSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.tessaly.node.v1.RaftHeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

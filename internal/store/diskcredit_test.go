@@ -32,6 +32,24 @@ func TestFloodIsLimitedBeforeAMajorityHasReportedItsDisk(t *testing.T) {
 	require.NoError(t, store.checkDiskCredit(0, DiskUseNoReserve, freeBytes))
 }
 
+func TestExhaustedDiskDefersACatchUpOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	options := (&testNode{cluster: &testCluster{t: t}, name: "store-0", fs: vfs.NewMem()}).buildOptions()
+	options.Metrics, options.ReserveBytes = nil, 48<<20
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	for _, freeBytes := range []int64{options.ReserveBytes, 0} {
+		store.unreservedBytes.Store(freeBytes)
+		store.updateLogLimit(0)
+	}
+	require.Positive(t, store.fullDisk.deferralEnd.Load())
+	waitUntil(t, "the deferral has ended", func() bool {
+		store.updateLogLimit(0)
+		return store.isDiskExhausted() && !store.deferCatchUp()
+	})
+}
+
 func TestStoreStartsAtTheFloorOfItsDisk(t *testing.T) {
 	t.Parallel()
 	const reserveBytes = 48 << 20

@@ -18,6 +18,8 @@ const (
 	fullDiskDivisor  = 4
 	// A start needs a third of it, and at least minStartBytes, because Pebble panics if it cannot write its manifest.
 	minStartBytes = 1 << 20
+	// maxCatchUpDeferral covers a flush, a reclamation and a truncation of the log.
+	maxCatchUpDeferral = 4 * maintenanceInterval
 	// spaceWarningInterval separates the log messages about waiting writes.
 	spaceWarningInterval = 10 * time.Second
 )
@@ -26,8 +28,8 @@ const (
 type fullDiskState struct {
 	// logLimitBytes is the accepted size of the Raft log's writes at which the disk is full, or nil if the disk was not measured.
 	logLimitBytes atomic.Pointer[int64]
-	// The Raft log counts as waiting for space until logWaitEnd. Both times are on the monotonic clock.
-	logWaitEnd, nextWarningTime atomic.Int64
+	// The Raft log counts as waiting for space until logWaitEnd, and deferCatchUp ends at deferralEnd. The times are monotonic.
+	logWaitEnd, deferralEnd, nextWarningTime atomic.Int64
 }
 
 func computeFullDiskBytes(reserveBytes int64) int64 {
@@ -42,6 +44,9 @@ func computeStartBytes(reserveBytes int64) int64 {
 func (s *Store) updateLogLimit(durableBytes int64) {
 	spareBytes := s.GetUnreservedBytes() - computeFullDiskBytes(s.options.ReserveBytes)
 	s.fullDisk.logLimitBytes.Store(new(durableBytes + spareBytes/minAmplification))
+	if !s.isDiskExhausted() {
+		s.fullDisk.deferralEnd.Store(int64(s.options.Clock.Monotonic() + maxCatchUpDeferral))
+	}
 }
 
 // lacksSpaceFor reports whether the log's accepted writes and byteCount more would fill the store's own disk.
@@ -57,13 +62,13 @@ func (s *Store) lacksSpaceFor(byteCount int64) bool {
 // IsDiskFull reports whether the store takes only the entries that a quorum needs from it. It performs no I/O.
 func (s *Store) IsDiskFull() bool { return s.lacksSpaceFor(0) }
 
-// deferCatchUp reports whether the disk is exhausted. The log then counts as waiting, so that the leaders refuse what could only time out.
+func (s *Store) isDiskExhausted() bool {
+	return s.lacksSpaceFor(-computeFullDiskBytes(s.options.ReserveBytes) / 3 / minAmplification)
+}
+
+// deferCatchUp gives a disk that has just become exhausted the time to free space. After that, the quorum gets all that is left.
 func (s *Store) deferCatchUp() bool {
-	isExhausted := s.lacksSpaceFor(-computeFullDiskBytes(s.options.ReserveBytes) / 3 / minAmplification)
-	if isExhausted {
-		s.recordLogWait()
-	}
-	return isExhausted
+	return s.isDiskExhausted() && int64(s.options.Clock.Monotonic()) < s.fullDisk.deferralEnd.Load()
 }
 
 // checkOwnDisk refuses a submission of ownBytes that a majority has space for, but this leader may not. It hands over meanwhile.
@@ -98,12 +103,8 @@ func (s *Store) waitForSpace() bool {
 
 // waitForLogSpace is waitForSpace for the Raft log's writer.
 func (s *Store) waitForLogSpace() bool {
-	s.recordLogWait()
-	return s.waitForSpace()
-}
-
-func (s *Store) recordLogWait() {
 	s.fullDisk.logWaitEnd.Store(int64(s.options.Clock.Monotonic() + 2*diskSampleInterval))
+	return s.waitForSpace()
 }
 
 func (s *Store) isLogWaiting() bool {

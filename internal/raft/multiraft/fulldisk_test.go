@@ -49,3 +49,19 @@ func TestFullDiskTakesOnlyTheEntriesThatAQuorumNeeds(t *testing.T) {
 	isFull.Store(false)
 	require.Contains(t, c.waitForConvergence(testGroup, 1, 2, 3), "later")
 }
+
+// The full store hears both others, which cannot reach each other.
+func TestFullDiskTakesTheEntriesThatItsLeaderCannotCommitOtherwise(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	c := startGroup(t, 3, func(o *Options) {
+		if o.StoreID == 3 {
+			o.IsDiskFull, o.DeferCatchUp = isFull.Load, func() bool { return false }
+		}
+	})
+	c.moveLeader(testGroup, 1)
+	c.waitForConvergence(testGroup, 1, 2, 3)
+	isFull.Store(true)
+	c.stores[1].unreachableID.Store(2)
+	c.commit(testGroup, "needed")
+}

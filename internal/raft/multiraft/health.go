@@ -40,6 +40,7 @@ type storeHealth struct {
 	sendTime      time.Duration
 	linkRoundTrip time.Duration
 	groups        map[uint32]listedGroup
+	blockedGroups []uint32
 	// These are the peer's verdicts on this store.
 	isReceiverLate, isReceiverOnProbation bool
 }
@@ -50,7 +51,7 @@ var clockOrigin = time.Now()
 func decodeHealth(report *nodepb.StoreHealth) *storeHealth {
 	health := &storeHealth{
 		syncLatency: time.Duration(max(report.SyncLatency, 0)), canLead: report.CanLead, isLagging: report.Lagging,
-		receiveTime: time.Now(), sendTime: time.Duration(report.SendTime), groups: decodeListedGroups(report),
+		receiveTime: time.Now(), sendTime: time.Duration(report.SendTime), groups: decodeListedGroups(report), blockedGroups: report.BlockedGroups,
 		isOverloaded: report.Overloaded, hasSlowLinks: report.SlowLinks, isOnProbation: report.OnProbation,
 		isReceiverLate: report.ReceiverLate, isReceiverOnProbation: report.ReceiverOnProbation,
 	}
@@ -184,7 +185,7 @@ func (h *Host) broadcastHealth() {
 		report := &nodepb.StoreHealth{
 			SyncLatency: int64(health.syncLatency), CanLead: health.canLead, Lagging: health.isLagging, SendTime: int64(now),
 			Overloaded: health.isOverloaded, SlowLinks: health.hasSlowLinks, OnProbation: health.isOnProbation,
-			ReceiverLate: record.IsLate(now), ReceiverOnProbation: record.IsActive(now),
+			ReceiverLate: record.IsLate(now), ReceiverOnProbation: record.IsActive(now), BlockedGroups: h.blocking.groups,
 		}
 		if received := h.getHealth(storeID); received != nil {
 			report.EchoTime = int64(received.sendTime + time.Since(received.receiveTime))

@@ -68,6 +68,8 @@ type Host struct {
 	peersMutex sync.RWMutex
 	peers      map[uint64]*peer
 	health     atomic.Pointer[storeHealth]
+	// blocking belongs to runTicker.
+	blocking blockingState
 
 	verifierSignal                       chan struct{}
 	outgoingSnapshots, incomingSnapshots *snapshotLimits
@@ -255,6 +257,7 @@ func (h *Host) runTicker() {
 		if tickCount%healthReportTicks == 0 {
 			h.broadcastHealth()
 			h.Flush() // The reports are heartbeats, and must not wait for a replica's lock.
+			h.findBlockedGroups()
 		}
 		isStarved := h.options.IsStarved()
 		for _, r := range h.getReplicaMap() {
