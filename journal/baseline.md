@@ -107,3 +107,17 @@ These are three alternating runs of the first command. **The host was very busy*
 | Server cores | 12.2; 14.4; 12.5 | 8.1; 8.3; 8.6 |
 
 The servers use about a third less CPU, and revocations are faster in every run. The runs cannot rank the check latencies.
+
+## Against 9acbe771
+
+Three alternating runs of the first command above, on a 32-core machine that ran nothing else. Each commit used its own defaults and its own harness, so `baseline` had leases and 9acbe771 did not.
+No answer was wrong. The reports count no failed request, but the third run of `baseline` logged a failed check outside its measurement.
+
+| | `baseline` | 9acbe771 |
+|---|---|---|
+| Check p50 | 1.3; 1.7; 2.5 | 3.0; 3.2; 3.1 |
+| Check p99 | 9.2; 10.8; 17.5 | 4.9; 7.0; 5.5 |
+| Revocation p50 | 31; 36; 44 | 4.4; 5.2; 4.6 |
+| Revocation p99 | 47; 60; 72 | 6.7; 10.4; 9.0 |
+| Server cores | 14.9; 14.7; 14.6 | 6.3; 6.9; 6.6 |
+| CPU wait, s | 10; 26; 66 | 1; 15; 16 |

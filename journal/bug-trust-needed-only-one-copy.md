@@ -13,3 +13,5 @@ The first version also refused a shard that one copy had contradicted, and faile
 **Test.** `TestTrustingDisksBesideAnAbsentStoreNeedsAMajorityOfTheCopies`. The case on real processes is now refused.
 
 **Cost.** The command needs `--without-vault` whenever most copies are down, and while every reachable store runs 61c3ceb4.
+
+**During an upgrade.** A model-run test found that an upgraded node refuses the command for a shard whose reachable replicas all run 61c3ceb4, because those do not report a majority of the copies. That refusal is safe, and the changelog names it.

@@ -12,12 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	tessalyv1 "github.com/tessaly/registry/api/tessaly/v1"
 	"github.com/tessaly/registry/client"
 	"github.com/tessaly/registry/internal/devtools/devcluster"
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 )
 
 // takeFreeSpace extends a file on the node's small disk until that has no free byte.
@@ -63,6 +65,28 @@ func TestStoreWithASmallerDiskFallsBehindAndCatchesUp(t *testing.T) {
 
 	c.growSmallDisk("a1")
 	c.requireCompleteReplica("a1", load)
+}
+
+func TestDeletesFreeTheDiskOfAStoreThatHasFallenBehind(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const accountCount, documentBytes = 128, 1 << 20
+	c := startFullDiskCluster(t, "a1")
+	for index := range accountCount {
+		c.commitWrite(client.CreateAccount{Name: fmt.Sprint("apps/large-", index), Document: generateDocument(documentBytes)})
+	}
+	c.waitForProblem("a1", "store.minimum_free_space")
+	for index := range accountCount {
+		c.commitWrite(client.DeleteAccount{Name: fmt.Sprint("apps/large-", index)})
+	}
+	// A compaction can give the store the space to catch up.
+	knownbug.AllowFailure(t, func(t assert.TestingT) {
+		assert.Eventually(t, func() bool {
+			status, err := c.GetNodeStatus(c.ctx, "a1")
+			return err == nil && len(status.GetProblems()) == 0
+		}, 15*time.Second, 100*time.Millisecond)
+	})
 }
 
 // Another program takes the space. Revocations use the log's preallocated segments first.
