@@ -82,7 +82,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [Copies took each other's images](bug-copies-took-each-others-images.md)
 - [A copy that was put back from a backup lacked later holds](bug-copy-from-a-backup-lacked-holds.md)
 - [A copy had a lost revocation after its one report](bug-copy-had-a-revocation-after-its-report.md)
-- [A copy keeps an abandoned branch restorable](bug-copy-keeps-an-abandoned-branch.md)
+- [A copy kept an abandoned branch restorable](bug-copy-keeps-an-abandoned-branch.md)
 - [A copy with a gap approved undone writes](bug-copy-with-a-gap-approved-undone-writes.md)
 - [A crash after an epoch's image lost the stores' backlog](bug-crash-after-an-epochs-image-lost-the-backlog.md)
 - [A store in a crash loop was never replaced](bug-crash-loop-was-never-replaced.md)

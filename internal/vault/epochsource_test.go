@@ -188,3 +188,28 @@ func TestBoundaryOfAnEarlierReleaseIsNarrowed(t *testing.T) {
 	h.waitUntilArchived("a1", gap{0, epochBoundary, 11, 11, true})
 	h.requireArchivedStates("a1")
 }
+
+func TestStatusReportsAnAbandonedBranchAsPartOfTheBoundary(t *testing.T) {
+	h := prepareHarness(t, testShardCount, "a1")
+	h.write(10)
+	var backup *logentry.Position
+	h.cluster.UseLog(0, func(log *historytest.Log) { backup = log.GetHead() })
+	h.write(5)
+	var source historytest.Log
+	h.cluster.UseLog(0, func(log *historytest.Log) { source.Entries, source.Positions = log.Entries, log.Positions })
+	h.rewind(0, 10)
+	h.write(5)
+	h.start("a1")
+	h.waitUntilArchived("a1")
+	h.stops["a1"]()
+	h.cluster.UseLog(0, func(log *historytest.Log) { log.Entries, log.Positions = source.Entries, source.Positions })
+	h.recoverShard()
+	h.write(10)
+	h.start("a1")
+	h.openEpoch("a1")
+
+	status := h.waitUntilArchived("a1", gap{0, epochBoundary, 11, 15, true}, gap{0, epochBoundary, 16, 16, true})
+	intervals := status.GetShards()[0].GetRestorableIntervals()
+	require.Len(t, intervals, 2)
+	assert.Equal(t, backup.GetCommitTime(), intervals[0].GetEnd().AsTime().UnixNano())
+}

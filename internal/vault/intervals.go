@@ -16,6 +16,19 @@ func convertIntervals(intervals []history.Interval) (converted []*vaultv1.Interv
 	return converted
 }
 
+// clipIntervals removes from intervals the branches, each of which ends where an interval does.
+func clipIntervals(intervals []history.Interval, branches []history.Gap) (clipped []history.Interval) {
+	for _, interval := range intervals {
+		if index := slices.IndexFunc(branches, func(branch history.Gap) bool { return branch.Last.GetSequence() == interval.LastSequence }); index >= 0 {
+			interval.LastSequence, interval.LastTime = branches[index].After.GetSequence(), branches[index].After.GetCommitTime()
+		}
+		if interval.FirstTime <= interval.LastTime {
+			clipped = append(clipped, interval)
+		}
+	}
+	return clipped
+}
+
 func intersectIntervals(left, right []*vaultv1.Interval) (common []*vaultv1.Interval) {
 	for _, first := range left {
 		for _, second := range right {

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"strconv"
 	"strings"
 
@@ -35,7 +36,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit := func(description *prometheus.Desc, valueType prometheus.ValueType, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, valueType, value, labels...)
 	}
-	status := c.server.describeNode()
+	status := c.server.describeNode(context.Background())
 	for _, shard := range status.GetShards() {
 		label := strconv.Itoa(int(shard.GetShard()))
 		emit(sequenceMetric, prometheus.GaugeValue, float64(shard.GetArchivedSequence()), label)

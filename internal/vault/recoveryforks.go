@@ -16,11 +16,7 @@ func compareOffer(ctx context.Context, shard *history.Shard, own *vaultv1.Waitin
 	if len(others) == 0 || own.GetSequence() == 0 {
 		return nil
 	}
-	var discontinuities logentry.DiscontinuitiesRow
-	version, isFound, err := shard.GetVersion(ctx, logentry.SingletonKey(logentry.KindDiscontinuities), own.GetSequence())
-	if isFound {
-		err = discontinuities.UnmarshalVT(version.Value)
-	}
+	discontinuities, err := shard.ReadDiscontinuities(ctx, own.GetSequence())
 	if err != nil {
 		return fmt.Errorf("read discontinuities: shard=%d: %w", own.GetShard(), err)
 	}

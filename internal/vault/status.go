@@ -25,11 +25,13 @@ const (
 	// nodeStatusTimeout is how long a status waits for another node of the copy.
 	nodeStatusTimeout = 3 * time.Second
 	maxCommitTimeLead = time.Second
+	// branchReadTimeout bounds a status's reads for the abandoned branches of all shards. The results are cached.
+	branchReadTimeout = time.Second
 )
 
 func (v *vaultService) GetStatus(ctx context.Context, request *vaultv1.GetStatusRequest) (*vaultv1.GetStatusResponse, error) {
 	s := v.server
-	results := callCopy(ctx, s, func() (*vaultv1.GetStatusResponse, error) { return s.describeNode(), nil },
+	results := callCopy(ctx, s, func() (*vaultv1.GetStatusResponse, error) { return s.describeNode(ctx), nil },
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*vaultv1.GetStatusResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 			defer cancel()
@@ -80,7 +82,9 @@ func summarizeShards(status *vaultv1.GetStatusResponse, now time.Time) {
 }
 
 // describeNode returns the shard count and this node's shards, gaps and alarms.
-func (s *Server) describeNode() *vaultv1.GetStatusResponse {
+func (s *Server) describeNode(ctx context.Context) *vaultv1.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, branchReadTimeout)
+	defer cancel()
 	status := new(vaultv1.GetStatusResponse)
 	_, status.ShardCount = s.archive.GetIdentity()
 	shards, discoveryErr := s.ingester.GetStatus()
@@ -88,15 +92,20 @@ func (s *Server) describeNode() *vaultv1.GetStatusResponse {
 		status.Alarms = []*vaultv1.Alarm{{Type: classifyProblem(ingest.Problem{Task: ingest.TaskFollow, Err: discoveryErr}), Node: s.config.Name, Message: discoveryErr.Error()}}
 	}
 	for _, shard := range shards {
-		status.Shards = append(status.Shards, s.describeShard(shard))
-		status.Gaps = append(status.Gaps, s.listShardGaps(shard)...)
+		// ResolveTime repeats a failed read, and refuses the interval's times if that fails too.
+		branches, err := shard.Shard.ListAbandonedBranches(ctx)
+		if err != nil {
+			s.logger.Debug("the status may lack an abandoned branch", "error", err)
+		}
+		status.Shards = append(status.Shards, s.describeShard(shard, branches))
+		status.Gaps = append(append(status.Gaps, s.listShardGaps(shard)...), describeGaps(shard.Shard.GetNumber(), branches)...)
 		status.Alarms = append(status.Alarms, s.listShardAlarms(shard)...)
 	}
 	status.Alarms = append(status.Alarms, s.listFillAlarms()...)
 	return status
 }
 
-func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
+func (s *Server) describeShard(status ingest.ShardStatus, abandonedBranches []history.Gap) *vaultv1.ShardStatus {
 	head, state := status.Shard.GetHead(), status.Shard.GetState()
 	described := &vaultv1.ShardStatus{
 		Shard: status.Shard.GetNumber(), Node: s.config.Name, Source: status.Source,
@@ -105,7 +114,7 @@ func (s *Server) describeShard(status ingest.ShardStatus) *vaultv1.ShardStatus {
 		FutureEntryCount: state.GetFlags().GetFutureCount(), LateEntryCount: state.GetFlags().GetLateCount(),
 		RemainingManifests: status.Shard.CountRemainingManifests(),
 	}
-	described.RestorableIntervals = convertIntervals(status.Shard.ListIntervals())
+	described.RestorableIntervals = convertIntervals(clipIntervals(status.Shard.ListIntervals(), abandonedBranches))
 	described.UnverifiedIntervals = convertIntervals(status.Shard.ListUnverifiedIntervals())
 	reliable := []*vaultv1.Interval{{}}
 	for _, mismatch := range status.Shard.ListClockMismatches() {

@@ -27,10 +27,13 @@ type indexedFrame struct {
 }
 
 // ResolveTime returns the last entry committed at or before instant. It returns ErrNotCovered unless a
-// restorable interval includes instant and the commit times around it are reliable.
+// restorable interval includes instant outside an abandoned branch, and the commit times around it are reliable.
 func (r *Reader) ResolveTime(ctx context.Context, instant int64) (sequence uint64, err error) {
 	for _, interval := range r.ListIntervals() {
 		if interval.FirstTime <= instant && instant <= interval.LastTime {
+			if err := r.checkBranch(ctx, interval, instant); err != nil {
+				return 0, err
+			}
 			if sequence, err = r.searchTime(ctx, interval.FirstSequence, interval.LastSequence, instant); err == nil {
 				err = r.checkCommitTimes(ctx, instant, sequence)
 			}

@@ -59,6 +59,8 @@ type Reader struct {
 	segments *segmentStore
 	recent   *recentPositions
 	lost     lostHistory
+	// abandonedBranches maps a branchQuery to its *Gap, which may be nil.
+	abandonedBranches sync.Map
 	// firstSequence is where the histories of rows start. It is zero except in the result of SelectHistorySince.
 	firstSequence uint64
 }

@@ -133,7 +133,8 @@ func (c *Cluster) StartEpoch(start time.Time) {
 	c.UseLog(0, func(log *historytest.Log) {
 		head := log.GetHead()
 		c.recovery = &logentry.RecoveryRow{
-			Epoch: uint64(start.UnixMicro()), StartSequence: head.GetSequence() + 1, StartTime: start.UnixNano(), SourceEnd: &logentry.HistoryEnd{Position: head},
+			Epoch: uint64(start.UnixMicro()), StartSequence: head.GetSequence() + 1, StartTime: start.UnixNano(),
+			SourceEnd: &logentry.HistoryEnd{Position: head, CommittedSequence: head.GetSequence(), CommittedTime: head.GetCommitTime()},
 		}
 		value, _ := c.recovery.MarshalVT() // The generated encoder has no failure case.
 		log.Add(&logentry.Entry{Mutations: []*logentry.Mutation{{Key: logentry.SingletonKey(logentry.KindRecovery), Value: value}}})
