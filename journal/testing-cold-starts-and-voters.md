@@ -5,7 +5,7 @@ A model that wrote none of this code tested it on real processes, on three heavi
 **Found: a restart ended a fork.** Stores kept a vault's report of a fork only in memory. If they restarted while the vault was down, the hold ended
 after 5 s, and a revoked token was valid without a recovery. That showed in 3 of 3 runs with three voters, and not with the vault running. One run with
 six voters watched for only 8 s, and did not show it. A store now writes that evidence to its disk, and the copy can still withdraw it. The cost: a store
-that misses a withdrawal stops the shard until that copy reports again, or a recovery. The test is `TestReportedForkOutlastsARestartWithoutTheVault`.
+that misses a withdrawal stops the shard until that copy reports again, or a recovery. The test is `TestReportedForkOutlastsARestartWithoutTheVault`. `TestStoreThatMissedAWithdrawalLearnsItFromAPeer`, which is expected to fail, shows the cost.
 
 | Tried | Result |
 |---|---|

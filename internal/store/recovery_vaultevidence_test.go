@@ -4,8 +4,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessaly/registry/internal/devtools/knownbug"
 	"github.com/tessaly/registry/internal/nodepb"
 	"github.com/tessaly/registry/internal/topology"
 )
@@ -47,4 +49,32 @@ func TestVaultEvidenceLastsUntilItIsWithdrawn(t *testing.T) {
 			require.Equal(t, test.expected, cache.IsContradicted(0), "%s: has_restarts=%t", name, hasRestarts)
 		}
 	}
+}
+
+// One store is down while the copy withdraws its report, and the copy stops before that store returns. Nothing passes a withdrawal
+// from one store to another. See journal/testing-cold-starts-and-voters.md.
+func TestStoreThatMissedAWithdrawalLearnsItFromAPeer(t *testing.T) {
+	const observer, now = "vault:a", 100
+	openCache := func(path string) *topology.Cache {
+		cache, err := topology.OpenCache(path)
+		require.NoError(t, err)
+		require.NoError(t, cache.Update(&nodepb.Topology{Version: 1, ShardCount: 1}))
+		return cache
+	}
+	fork := &nodepb.AcknowledgeArchiveRequest{Contradictions: []*nodepb.Contradiction{{CommitTime: 50, Provisional: true}}}
+	stoppedPath := filepath.Join(t.TempDir(), "topology")
+	require.NoError(t, new(vaultEvidence).recordReport(openCache(stoppedPath), observer, fork, now))
+	peerEvidence, peer := new(vaultEvidence), openCache("")
+	require.NoError(t, peerEvidence.recordReport(peer, observer, fork, now))
+	require.NoError(t, peerEvidence.recordReport(peer, observer, new(nodepb.AcknowledgeArchiveRequest), now+1))
+	require.False(t, peer.IsContradicted(0))
+
+	restarted := openCache(stoppedPath)
+	require.True(t, restarted.IsContradicted(0))
+	// This is what a probe of the peer records.
+	require.NoError(t, restarted.RecordContradictions("b1", peer.ListReportableContradictions()))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, restarted.IsContradicted(0)) })
+
+	require.NoError(t, new(vaultEvidence).recordReport(restarted, observer, new(nodepb.AcknowledgeArchiveRequest), now+2))
+	require.False(t, restarted.IsContradicted(0), "the copy's next report must end the stop")
 }
