@@ -15,4 +15,6 @@ code expired the same four days as an intact copy. With 16 blocks, or with large
 
 The fourth test guards only the size. On real processes with the default minimum, the start failed in 3 of 3 runs before the fix, and in none of 3 after it.
 
+The first version of the alarm let a shortage of inodes hide the principal that wrote most, which `TestVaultAlarmNamesThePrincipalThatFillsIt` caught in CI. The message now has both.
+
 Longer segments for idle shards would save inodes only where nothing is written, so the rate is unchanged. **Cost:** one or two further `statfs` calls for each batch that the vault syncs, which was not measured.
