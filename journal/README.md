@@ -35,6 +35,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [The agent was ready with an expired token](bug-agent-was-ready-with-an-expired-token.md)
 - [The approval ignored a store that had returned with a newer log](bug-approval-ignored-newer-replica.md)
 - [An approval installed an abandoned epoch over an intact survivor](bug-approval-installed-abandoned-epoch.md)
+- [An approval just after a rebuild omitted a shard](bug-approval-outran-a-seed.md)
 - [`recovery approve` succeeded although a shard still waited](bug-approval-succeeded-without-a-shard.md)
 - [Archived bytes counted twice against the vault's space](bug-archived-bytes-counted-twice.md)
 - [A write took effect again after a recovery](bug-attempt-outlived-a-recovery.md)

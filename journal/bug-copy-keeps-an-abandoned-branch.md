@@ -25,3 +25,5 @@ The first one's recovery row lacked the committed position that every store writ
 a restore then reads again, or fails. If the rolled-back stores took writes of their own, no restore reaches those either, because their states lack the source's writes.
 
 **Not covered.** The comparison relies on commit times. It misses a branch whose stores' clocks went back with them, to before the source's end.
+
+A model-run test with random rollbacks met the same bug. With the fix, its lagging copy reports the times of the missing write as a gap.

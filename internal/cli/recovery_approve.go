@@ -161,7 +161,7 @@ func planTransfers(ctx context.Context, app *application, client *vaultClient, p
 		}
 	}
 	if len(newest) == 0 {
-		return nil, nil, cmp.Or(failure, buildUnreachableSeedError(unreachableStores), errors.New("no store that the vault can reach waits for a shard; a live operator starts a recovery with 'tessaly recovery rebuild' or 'force'"))
+		return nil, unreachableStores, cmp.Or(failure, buildUnreachableSeedError(unreachableStores), errors.New("no store that the vault can reach waits for a shard; a live operator starts a recovery with 'tessaly recovery rebuild' or 'force'"))
 	}
 	for _, shard := range slices.Sorted(maps.Keys(newest)) {
 		transfer := newest[shard]

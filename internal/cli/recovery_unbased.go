@@ -16,6 +16,9 @@ import (
 
 const joinPollInterval = 500 * time.Millisecond
 
+// seedTimeout is how long a store may take to learn that it is a seed. 'recovery force' and 'rebuild' do not wait for that.
+const seedTimeout = 3 * time.Second
+
 // copyRun is a run of entries that one copy has without a base.
 type copyRun struct {
 	*vaultv1.UnbasedRun
@@ -45,7 +48,8 @@ func (t shardTransfer) checkJoined() error {
 		"repeat the command when these copies reach each other, or lose those entries with --copy %s", t.Shard, run.copyName, convertTimestamp(run.GetLastTime()), sender, sender))
 }
 
-// planJoinedTransfers repeats planTransfers until every transfer passes checkJoined, or no copy has advanced for --timeout.
+// planJoinedTransfers repeats planTransfers until every transfer passes checkJoined, or no copy has advanced for --timeout. It also
+// repeats it for seedTimeout while a seed is unconfirmed.
 func planJoinedTransfers(ctx context.Context, app *application, client *vaultClient) (transfers []shardTransfer, unreachableStores map[uint32]string, err error) {
 	var warnings []string
 	printWarning := func(text string) {
@@ -55,6 +59,7 @@ func planJoinedTransfers(ctx context.Context, app *application, client *vaultCli
 		}
 	}
 	var previousSum uint64
+	seedDeadline := time.Now().Add(seedTimeout)
 	for deadline := time.Now().Add(app.timeout); ; {
 		transfers, unreachableStores, err = planTransfers(ctx, app, client, printWarning)
 		sequenceSum, isJoining := uint64(0), false
@@ -67,7 +72,8 @@ func planJoinedTransfers(ctx context.Context, app *application, client *vaultCli
 		if sequenceSum != previousSum {
 			previousSum, deadline = sequenceSum, time.Now().Add(app.timeout)
 		}
-		if !isJoining || time.Now().After(deadline) || !wakeup.Sleep(ctx, joinPollInterval) {
+		awaitsSeed := len(unreachableStores) > 0 && time.Now().Before(seedDeadline)
+		if !isJoining && !awaitsSeed || time.Now().After(deadline) || !wakeup.Sleep(ctx, joinPollInterval) {
 			return transfers, unreachableStores, err
 		}
 	}

@@ -28,11 +28,16 @@ type mockRecoveryCopy struct {
 	sentSequences []uint64
 	// compared, if set, answers a listing with compared offers.
 	compared *vaultv1.WaitingShard
+	// Until seedTime, the shard's seed has not learned of the recovery.
+	seedTime time.Time
 }
 
 func (c *mockRecoveryCopy) ListWaitingShards(_ context.Context, request *vaultv1.ListWaitingShardsRequest) (*vaultv1.ListWaitingShardsResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if time.Now().Before(c.seedTime) {
+		return &vaultv1.ListWaitingShardsResponse{UnreachableStores: map[uint32]string{0: "b1"}}, nil
+	}
 	if c.compared != nil && len(request.GetComparedOffers()) > 0 {
 		c.listed = c.compared
 	} else if len(c.offers) > 0 {
@@ -90,6 +95,22 @@ func TestApprovalSendsNoStateThatAnotherCopyCanContinue(t *testing.T) {
 			require.Equal(t, test.expectedSent, based.sentSequences)
 			require.Empty(t, unbased.sentSequences)
 			require.Contains(t, output.String(), test.expectedOutput)
+		})
+	}
+}
+
+func TestApprovalWaitsBrieflyForASeedToLearnOfTheRecovery(t *testing.T) {
+	t.Parallel()
+	for delay, expectedSent := range map[time.Duration][]uint64{time.Second: {10}, time.Hour: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			mock := &mockRecoveryCopy{listed: &vaultv1.WaitingShard{Sequence: 10}, seedTime: time.Now().Add(delay)}
+			app := &application{timeout: time.Minute, stdout: io.Discard, stderr: io.Discard, assumeYes: true}
+			if err := runRecoveryApprove(t.Context(), app, connectRecoveryCopies(t, mock), false); expectedSent != nil {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, `may still wait on store "b1"`)
+			}
+			require.Equal(t, expectedSent, mock.sentSequences)
 		})
 	}
 }
