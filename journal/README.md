@@ -12,8 +12,7 @@ Its figures describe the code at that time. [docs/](../docs/) describes the pres
 | Restores | [The live side](restore-fence.md), [the vault's side](restore.md), [throughput](restore-throughput.md), [pacing](background-pacing.md), [rebuild and forced recovery](disaster-recovery.md), [wrong restores in the first release](restore-correctness.md), [only a recovery ends a fork](fork-needs-a-recovery.md), [a merge only adds revocations](merge-only-adds-revocations.md), [a second restore brings back what the first has undone](reinstated-writes.md), [`trust-disk` asks about a disk's former host](trusted-disk-former-host.md), [what callers wait for during bulk work](bulk-work.md), [the rules that a restore may recreate](restored-federation-rules.md), [bursts of bulk writes on a disk](bulk-disk-bursts.md), [a step gives no new access](restore-gains-no-access.md) |
 | Operations | [Operator procedures](operator-procedures.md), [how the other operations scale](operation-scaling.md), [limits of the public listeners](listener-limits.md), [memory of calls](memory-budgets.md), [proxies during a fault](connection-draining.md), [the layout of the code](code-layout.md), [the image and the Helm charts](kubernetes.md), [readiness under partial faults](readiness.md), [gateways that join and leave by themselves](gateway-membership.md), [events, revocation by issuer, and the console](investigation.md), [tracing issued tokens](tracing-issued-tokens.md) |
 | Measurement | [Baselines](baseline.md), [The load generator](load-generator.md), [PostgreSQL and Valkey](peer-comparison.md), [the link proxy](link-proxy.md), [separate machines](separate-machines.md), [the first release](performance-first-release.md), [the second release](performance-second-release.md), [varied data](varied-data.md), [the fleet load](fleet-load.md), [nine machines](nine-machines.md), [the full-size restore](full-size-restore.md), [library replacements](library-replacements.md), [the cost of the simplifications and the voter rules](cost-of-format-level-5.md), [the cost of six voters](cost-of-six-voters.md), [check and revocation results](check-and-revocation-results.md), [one large region on separate machines](separate-machines-second-run.md), [the final results](final-results.md), [the cost of the fixes since 61c3ceb4](cost-of-format-level-6.md), [where the time goes at full size](where-the-time-goes-full-size.md), [the harness's share of the tail](harness-floor.md), [breaking points](breaking-points.md), [failures at full size](full-size-outage-and-recovery.md), [the speed against 61c3ceb4](speed-results-against-61c3ceb4.md) |
-| Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md), [the final check of the promises](final-promise-check.md), [the other final checks](final-checks.md), [results that were unexplained](unexplained-results.md) |
-- [Checks of the release after 61c3ceb4](verification-of-the-fixes.md)
+| Testing | [Tests on real processes](real-process-tests.md), [bugs found by fault tests](fault-findings.md), [verification](verification.md), [verifying operator commands and upgrades](verification-of-lossy-commands.md), [simulating whole nodes](simulation.md), [the cost of the suite](test-suite-cost.md), [flaky tests](flaky-tests.md), [process tests under stalls](process-tests-under-stalls.md), [regression tests on the release](regression-tests-on-the-release.md), [verifying imports](verification-of-imports.md), [verifying failover](verification-of-failover.md), [the check of the second release](verification-of-the-second-release.md), [a short test suite, and concurrent steps in CI](ci-duration.md), [an independent test of revocations, request IDs, grants and restore plans](independent-test-of-revocations-and-requests.md), [a soak of the two model tests](model-soak.md), [a model-run test of the barrier and the token endpoint](testing-the-barrier-and-the-token-endpoint.md), [the final check of the promises](final-promise-check.md), [the other final checks](final-checks.md), [the checks of the release after 61c3ceb4](verification-of-the-fixes.md), [results that were unexplained](unexplained-results.md) |
 | Reviews by a language model | [The live path](review-live.md), [the vault and restores](review-vault.md), [the speed work](review-speed-work.md), [the network path](review-transport.md), [probes, callbacks and fan-out](review-fleet-work.md), [changed tests](review-of-changed-tests.md), [the manual's caveats](review-of-caveats.md) |
 | Reviews against the libraries' sources, by a language model | [Gateway and network](review-final-edge.md), [Raft](review-final-core.md), [store](review-final-store.md), [vault](review-final-vault.md), [commands and tools](review-final-tools.md) |
 

@@ -8,7 +8,7 @@ All ran on one 32-core machine, beside each other and beside CI, at a load avera
 | An independent recorder and checker, for five minutes each with 3, 6 and 9 voters | 710ce0b5 | No violation |
 | The simulation, seeds from 4,100,000 | 710ce0b5 and 81dc3467 | 5,500 passed. So did 2,750 on the commits just before. |
 | `make test-upgrade` | 81dc3467 | No violation |
-| The README's quick start and demo, from a clean clone | 81dc3467 | Passed |
+| The README's quick start and demo from a clean clone, and `make test` on two cores | 81dc3467 | Passed |
 | 159 scripts that reproduce earlier bugs on real processes | 710ce0b5 | 151 passed, and the others are below. |
 
 A model that wrote none of the code had updated the recorder's promises from the manual. It had also relaxed its checker for seven reports at 8c0d2d20, which it judged to be gaps in its own model. Nobody reviewed that judgement.
