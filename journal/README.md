@@ -351,6 +351,7 @@ One entry per bug. [Known issues](../docs/known-issues.md) lists those that are 
 - [A forced recovery copied too much, from too few stores](bug-slow-forced-recovery.md)
 - [A store with slow links blocked every move](bug-slow-learner-blocked-moves.md)
 - [Listings that did not follow their results](bug-slow-listings.md)
+- [One slow store makes a returning vault lose later writes](bug-slow-store-delays-a-returning-vault.md)
 - [An orderly reboot beside a voter with slow links stopped the cluster](bug-slow-voter-prevented-a-seal.md)
 - [A saved cursor was refused, and the support bundle hid dead vault copies](bug-small-faults-of-the-tools.md)
 - [A small gateway's index could exhaust the memory of its store](bug-small-gateway-exhausted-its-memory.md)
